@@ -30,11 +30,7 @@ impl Directory {
     /// A vat that has the name of an earlier one takes its place. Returns once it has that one's log.
     pub async fn enrol(&self, site: &Site, party: &Url, vat: &str) -> Result<()> {
         let name = (party.kernel, vat.to_owned());
-        let mut key = self.keys.lock().get(&name).cloned();
-        // Only a key enrols a party beside its directory.
-        if key.is_none() && party.kernel == self.root.kernel {
-            key = site.get(party, "recovery_key", json!([])).await?;
-        }
+        let key = self.keys.lock().get(&name).cloned();
         site.change(party, "enrol", json!([self.address, key])).await?;
         let key = site.get(party, "recovery_key", json!([])).await?;
         self.keys.lock().insert(name, key);

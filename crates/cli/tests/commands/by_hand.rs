@@ -21,12 +21,11 @@ async fn in_force(at: &At) -> Vec<String> {
     live.map(|it| it["name"].as_str().unwrap().to_owned()).collect()
 }
 
-/// Beta has the directory. Returns the file.
+/// Beta has the directory, in place of its ledger. Returns the file.
 async fn enrolled(pair: &Pair) -> String {
-    let file = without_references(pair).to_owned() + DIRECTORY;
+    let (alphas, _) = without_references(pair).rsplit_once("[[vat]]").unwrap();
+    let file = alphas.to_owned() + DIRECTORY;
     pair.beta.put("network.toml", &file);
-    pair.beta.run(APPLY).await;
-    pair.beta.enrol_beside("ledger").await;
     pair.beta.ok(APPLY).await;
     pair.alpha.put("network.toml", &file);
     assert!(pair.alpha.ok(APPLY).await.contains("Enrolled escrow"));

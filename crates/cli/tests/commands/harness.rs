@@ -95,13 +95,6 @@ impl At {
         self.ok(format_args!("{line} --at {time}")).await;
     }
 
-    /// The layout that earlier releases allowed.
-    pub async fn enrol_beside(&self, vat: &str) {
-        let (directory, key) =
-            (self.call("directory address").await, self.call(&format!("{vat} recovery_key")).await);
-        self.ok(format_args!("call {vat} enrol '{directory}' '{key}'")).await;
-    }
-
     /// Writes a file where commands can name it.
     pub fn put(&self, name: &str, text: impl AsRef<[u8]>) {
         std::fs::write(self.0.with_file_name(name), text).unwrap();

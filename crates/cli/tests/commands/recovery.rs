@@ -9,6 +9,7 @@ use vatkeep_local::{Network, Options};
 use crate::dropped::{pays, url};
 use crate::example::DIRECTORY_KERNEL;
 use crate::harness::{World, eventually};
+use crate::network_file::entry;
 use crate::reapply::{APPLY, Pair};
 
 async fn lose(world: &World, kernel: usize) {
@@ -76,18 +77,28 @@ async fn status_says_whom_a_closed_ledger_waits_for() {
     assert_eq!((world.account(0).await, world.account(1).await), ((-107, 0), (107, 0)));
 }
 
+fn directory_at(kernel: &str) -> String {
+    format!("[[vat]]\nkernel = '{kernel}'\nname = 'directory'\nmodule = 'example:directory'\n")
+}
+
+#[tokio::test]
+async fn a_network_file_enrols_no_party_beside_its_directory() {
+    let pair = Pair::new().await;
+    pair.alpha.put("network.toml", pair.file.clone() + &directory_at("alpha"));
+    assert!(pair.alpha.run(APPLY).await.out.contains("one lost disk would take both"));
+}
+
 #[tokio::test]
 async fn a_network_file_enrols_every_party_and_no_reference_is_passed_after_a_restore() {
     let mut pair = Pair::new().await;
-    let (alpha, beta) = (pair.alpha.clone(), pair.beta.clone());
-    let directory = "[[vat]]\nkernel = 'alpha'\nname = 'directory'\nmodule = 'example:directory'";
-    [&alpha, &beta].iter().for_each(|at| at.put("network.toml", pair.file.clone() + directory));
-    assert!(alpha.run(APPLY).await.out.contains("one lost disk would take both"));
-    assert!(beta.run(APPLY).await.out.contains("Enrolled ledger"));
-    for vat in ["escrow", "ledger"] {
-        alpha.enrol_beside(vat).await;
-    }
-    alpha.until("check", "directory_beside").await;
+    let (alpha, beta, gamma) = (pair.alpha.clone(), pair.beta.clone(), pair.shop.init("gamma").await);
+    let kernel = entry(&gamma, &format!("machines = ['box']\nport = {}", pair.shop.ports(3))).await;
+    let file = pair.file.clone() + &kernel + &directory_at("gamma");
+    [&alpha, &beta, &gamma].iter().for_each(|at| at.put("network.toml", &file));
+    gamma.run(APPLY).await;
+    pair.running.push(pair.shop.run(&gamma).await);
+    gamma.ok(APPLY).await;
+    assert!(beta.run(format_args!("{APPLY} --yes")).await.out.contains("Enrolled ledger"));
     pair.join().await;
     beta.ok("backup saved").await;
     beta.ok("call ledger open_accounts 1 2 500").await;

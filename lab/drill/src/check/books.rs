@@ -21,14 +21,14 @@ type Credits = HashMap<(usize, usize, u64), i128>;
 
 pub fn check(run: &Run, findings: &mut Findings) {
     let mut seen = vec![Seen::default(); run.tracks.len()];
-    let is_any_gone = (0..run.workload.kernels).any(|kernel| run.faults.is_gone(kernel));
+    let is_any_gone = run.kernels().any(|kernel| run.faults.is_gone(kernel));
     let awaits_what_is_gone = |kernel| {
         let is_needed = |other| {
             run.directory == Some(other)
                 || run.workload.settles_at(kernel, other)
                 || run.workload.settles_at(other, kernel)
         };
-        (0..run.workload.kernels).any(|other| run.faults.is_gone(other) && is_needed(other))
+        run.kernels().any(|other| run.faults.is_gone(other) && is_needed(other))
     };
     for kernel in 0..run.workload.kernels {
         let escrows = (0..run.workload.escrows()).all(|escrow| run.escrows.contains_key(&(kernel, escrow)));

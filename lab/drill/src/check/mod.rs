@@ -169,6 +169,11 @@ struct Run {
 }
 
 impl Run {
+    /// The workload's, and the directory's if it had its own.
+    fn kernels(&self) -> std::ops::Range<usize> {
+        0..self.workload.kernels + usize::from(self.directory == Some(self.workload.kernels))
+    }
+
     fn waives(&self, name: &str) -> bool {
         self.others.iter().any(|event| matches!(event, Event::Waived { limit } if limit == name))
     }

@@ -37,18 +37,15 @@ pub fn check(run: &Run, findings: &mut Findings) {
             escrows_known.entry((leg.kernel, op.origin)).or_default().insert(op.escrow);
         }
     }
-    for kernel in 0..workload.kernels {
+    for kernel in run.kernels() {
+        let linked = Vec::from_iter(workload.links_of(kernel).map(|(peer, _)| peer));
         let Some(tables) = run.tables.get(&kernel) else {
             let vanished = !run.vanished.is_empty() && run.faults.may_differ(kernel);
             findings.require(vanished, 0, "tables could not be read", || format!("kernel {kernel}"));
             continue;
         };
-        let peers: BTreeSet<usize> = tables
-            .peers
-            .iter()
-            .map(|table| table.peer)
-            .chain(workload.peers[kernel].keys().copied())
-            .collect();
+        let peers: BTreeSet<usize> =
+            tables.peers.iter().map(|table| table.peer).chain(linked.iter().copied()).collect();
         for peer in peers {
             let ours = side(tables, peer);
             let Some(theirs) = run.tables.get(&peer).map(|tables| side(tables, kernel)) else { continue };
@@ -63,8 +60,7 @@ pub fn check(run: &Run, findings: &mut Findings) {
             findings.require(ours.outbox == 0, 5, "an outbox is not empty", example);
             if !run.faults.may_differ(kernel) && !run.faults.may_differ(peer) {
                 // A linked peer's clients hold each ledger and its program.
-                let by_clients =
-                    u64::from(workload.peers[kernel].contains_key(&peer)) * 2 * workload.ledgers() as u64;
+                let by_clients = u64::from(linked.contains(&peer)) * 2 * workload.ledgers() as u64;
                 let least = by_clients + standing.get(&(kernel, peer)).unwrap_or(&0);
                 let most = least
                     + escrows_known.get(&(kernel, peer)).map_or(0, |escrows| escrows.len() as u64)
@@ -97,8 +93,7 @@ pub fn check(run: &Run, findings: &mut Findings) {
             });
             let counted = baseline.is_some() || !run.is_unbroken();
             findings.require(counted, 0, "objects were not counted before load", example);
-            let lent: u64 =
-                workload.peers[kernel].keys().filter_map(|peer| standing.get(&(*peer, kernel))).sum();
+            let lent: u64 = linked.iter().filter_map(|peer| standing.get(&(*peer, kernel))).sum();
             let needed = baseline.map(|objects| objects + rows.imports + lent);
             let example = || format!("{}, and needs {needed:?} objects", example());
             let is_tidy = needed.is_none_or(|needed| rows.objects <= needed) && rows.promises == 0;

@@ -34,7 +34,11 @@ const TABLES: &str = "tables";
 const AUDIT: &str = "audit";
 
 fn hosted(site: &Site) -> impl Iterator<Item = usize> {
-    (0..site.workload.kernels).filter(|kernel| site.hosts(*kernel))
+    (0..site.network.kernels()).filter(|kernel| site.hosts(*kernel))
+}
+
+fn has_parties(site: &Site, kernel: usize) -> bool {
+    site.directory_kernel != Some(kernel)
 }
 
 /// The status of each kernel that leads here, or `None` if a kernel whose only copies are here does not answer.
@@ -99,8 +103,8 @@ pub async fn drain(site: &Site, mut faults: JoinSet<()>, mut load: Load) {
         while !read::<bool>(&site.kernels[kernel].client, station, "close", &()).await? {}
         anyhow::Ok(())
     };
-    let stations =
-        hosted(site).flat_map(|kernel| (0..workload.ledgers()).map(move |ledger| close(kernel, ledger)));
+    let banks = hosted(site).filter(|kernel| has_parties(site, *kernel));
+    let stations = banks.flat_map(|kernel| (0..workload.ledgers()).map(move |ledger| close(kernel, ledger)));
     if let Err(error) = try_join_all(stations).await {
         site.trouble(error.context("a station could not be closed"));
     }
@@ -216,6 +220,9 @@ async fn entries(site: &Site, client: &Client, target: Ref, method: &str) -> Res
 }
 
 async fn records(site: &Site, kernel: usize) -> Result<()> {
+    if !has_parties(site, kernel) {
+        return Ok(());
+    }
     let directory = site.directory(kernel);
     let escrows =
         directory.escrows.iter().enumerate().map(|(place, program)| escrow(site, kernel, place, *program));
@@ -325,7 +332,7 @@ async fn owed(admin: &Admin, info: &PeerInfo) -> Result<u64> {
 async fn list_tables(site: &Site, kernel: usize, admin: Admin) -> Result<Tables> {
     let mut tables = Tables { kernel, rows: admin.status().await?.rows, ..Tables::default() };
     for info in admin.peers().await? {
-        let peer = (0..site.workload.kernels).find(|peer| site.network.id(*peer) == info.id);
+        let peer = (0..site.network.kernels()).find(|peer| site.network.id(*peer) == info.id);
         tables.peers.push(PeerTable {
             peer: peer.with_context(|| format!("it has a peer, {}, that is not in the network", info.id))?,
             outbox: owed(&admin, &info).await?,

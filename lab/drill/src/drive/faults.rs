@@ -182,7 +182,7 @@ async fn on_links(site: &Site, fault: &Fault, chosen: &[Slot], until_s: f64) {
     let kernels = fault
         .peers
         .as_ref()
-        .map_or_else(|| (0..site.workload.kernels).collect(), |peers| site.workload.members(peers));
+        .map_or_else(|| (0..site.network.kernels()).collect(), |peers| site.workload.members(peers));
     // With no peers named, one copy is cut off from its fellows too.
     let others =
         kernels.into_iter().flat_map(|kernel| site.copies_of(kernel)).filter(|slot| !chosen.contains(slot));

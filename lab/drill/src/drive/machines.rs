@@ -60,7 +60,8 @@ impl Machines {
         let (place, count, copies) = (self.index.unwrap_or(0), self.hosts.len().max(1), workload.copies);
         let placement = Placement { machines: count, copies, alone: self.alone.unwrap_or(0) };
         ensure!(placement.reserved() < count, "--alone leaves no machine for the other kernels");
-        let slots_each = placement.seat(Slot { kernel: workload.kernels - 1, copy: copies - 1 }) + 1;
+        // The directory's kernel follows the workload's.
+        let slots_each = placement.seat(Slot { kernel: workload.kernels, copy: copies - 1 }) + 1;
         let run = fastrand::u64(..1 << 53);
         let mut machine =
             Machine { place, placement, run, start_unix_s: self.start, spread: None, slots_each };

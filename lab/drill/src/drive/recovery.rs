@@ -1,18 +1,18 @@
 //! All that people do about a lost disk. An operator gives a wiped kernel's new vats their recovery keys, and a client
 //! repeats a deal whose `when` was lost. The rest is up to the escrows and ledgers.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use foldhash::HashSet;
 use futures::future::try_join_all;
 use tokio::time::sleep;
-use vatkeep_client::Ref;
+use vatkeep_client::{Admin, Ref};
 use vatkeep_rig::{
     Programs,
     examples::{Leg, Recovery, Settlement, Status, for_each_row},
     waits::POLL,
 };
 
-use super::site::Site;
+use super::{setup, site::Site};
 use crate::{
     plan::{Operation, Plan},
     workload::{Kind, Workload},
@@ -20,24 +20,28 @@ use crate::{
 
 const DIRECTORY: &str = "directory";
 
-/// The last of the kernels with the fewest faults, of those that keep their state.
+/// It follows the workload's own kernels, and has no party and no fault. The test vat needs none.
 pub fn directory_kernel(workload: &Workload, programs: &Programs) -> Result<Option<usize>> {
-    let intact = Vec::from_iter((0..workload.kernels).rev().filter(|kernel| !workload.loses(*kernel)));
-    if programs.hold_swaps {
-        ensure!(intact.len() == workload.kernels, "--hold-swaps outlasts no lost disk");
-        return Ok(None);
-    }
-    let calmest = intact.into_iter().min_by_key(|kernel| workload.faults_on(*kernel).count());
-    calmest.context("one kernel must keep its disk, for the directory").map(Some)
+    let loses_a_disk = (0..workload.kernels).any(|kernel| workload.loses(kernel));
+    ensure!(!(programs.hold_swaps && loses_a_disk), "--hold-swaps outlasts no lost disk");
+    Ok((!programs.hold_swaps).then_some(workload.kernels))
 }
 
-pub async fn deploy_directory(site: &Site, kernel: usize, admin: &vatkeep_client::Admin) -> Result<()> {
-    if site.directory_kernel == Some(kernel) {
+/// Returns once the directory runs, whichever of its kernel's machines has deployed it.
+pub async fn set_up_directory(site: &Site, kernel: usize) -> Result<()> {
+    let deploy = |admin: Admin| async move {
         let module = site.programs.module(kernel, DIRECTORY, vatkeep_vats::DIRECTORY)?;
         let root = admin.deploy(DIRECTORY, &module, &()).await?;
-        site.board.post(DIRECTORY, &site.kernels[kernel].client.call::<String>(root, "address", &()).await?);
+        let address: String = site.kernels[kernel].client.call(root, "address", &()).await?;
+        setup::record_baseline(site, kernel, &admin).await?;
+        site.board.post(DIRECTORY, &address);
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        posted = site.board.read::<String>(site.machines_of(kernel), DIRECTORY) => posted.map(drop),
+        here = setup::as_operator(site, kernel, setup::is_passing, deploy) => here,
     }
-    Ok(())
 }
 
 /// A vat whose kernel has been wiped takes the place of the one that had its name, and gets back its log first.
@@ -45,11 +49,7 @@ pub async fn enrol(site: &Site, kernel: usize, vat: &str, party: Ref) -> Result<
     let Some(home) = site.directory_kernel else { return Ok(()) };
     let (client, safe) = (&site.kernels[kernel].client, format!("recovery key {kernel} {vat}"));
     let address: String = site.board.read(site.machines_of(home), DIRECTORY).await?;
-    let key = match site.board.get::<String>(&safe) {
-        // A workload has no kernel to spare for the directory, and only a key enrols a party beside it.
-        None if kernel == home => client.call(party, "recovery_key", &()).await?,
-        key => key,
-    };
+    let key = site.board.get::<String>(&safe);
     client.call::<()>(party, "enrol", &(address, key)).await?;
     if site.workload.loses(kernel) {
         site.board.post(&safe, &client.call::<String>(party, "recovery_key", &()).await?);
@@ -92,7 +92,7 @@ async fn repeat(site: &Site, op: Operation) -> Result<()> {
     sleep(site.clock.time_until(op.release.unwrap_or(0))).await;
     let mut legs = Vec::new();
     for leg in &op.legs {
-        let terms = (super::setup::ledger_name(leg.kernel, leg.ledger), [[leg.account; 2]]);
+        let terms = (setup::ledger_name(leg.kernel, leg.ledger), [[leg.account; 2]]);
         let ledger = client.call(program.example, "teller", &terms).await?;
         legs.push(Leg { ledger, account: leg.account, amount: leg.amount, memo: None });
     }

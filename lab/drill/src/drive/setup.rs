@@ -66,6 +66,9 @@ pub async fn run(site: &Arc<Site>) -> Result<()> {
             set_up(&site, kernel).await.with_context(|| format!("cannot set up kernel {kernel}"))
         });
     }
+    if let Some(kernel) = site.directory_kernel.filter(|kernel| site.hosts(*kernel)) {
+        recovery::set_up_directory(site, kernel).await.context("cannot set up the directory")?;
+    }
     while let Some(result) = kernels.join_next().await {
         result??;
     }
@@ -122,7 +125,7 @@ where
 }
 
 /// Whether the error comes from a fault, after which the step can be repeated.
-fn is_passing(error: &Error) -> bool {
+pub fn is_passing(error: &Error) -> bool {
     let text = error.to_string();
     error.retry
         || is_backpressure(&text)
@@ -155,8 +158,7 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
         ))
     };
     // On a busy machine, kernels that wait too long for the first to compile it would all begin to do so.
-    let first = site.compiled.get_or_try_init(|| deploy_one("escrow", 0).map_ok(drop));
-    tokio::try_join!(first, recovery::deploy_directory(site, kernel, admin))?;
+    site.compiled.get_or_try_init(|| deploy_one("escrow", 0).map_ok(drop)).await?;
     let deploy = |role: &'static str, count| {
         let one = move |place: usize| async move {
             let (root, name) = deploy_one(role, place).await?;
@@ -173,10 +175,15 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
         tokio::try_join!(deploy("escrow", workload.escrows()), deploy("ledger", workload.ledgers()))?;
     let roster: Roster = ledgers.iter().map(|program| (program.helper, program.example)).collect();
     client.call::<()>(ledgers[0].helper, "set_roster", &(roster,)).await?;
-    let rows = admin.status().await?.rows;
-    site.record(Event::Baseline { kernel, objects: rows.objects - rows.imports });
+    record_baseline(site, kernel, admin).await?;
     site.board.post(&format!("name {kernel} {generation}"), &admin.share(ledgers[0].helper).await?);
     Ok(Directory { generation, escrows, ledgers, peers: BTreeMap::new() })
+}
+
+pub async fn record_baseline(site: &Site, kernel: usize, admin: &Admin) -> Result<()> {
+    let rows = admin.status().await?.rows;
+    site.record(Event::Baseline { kernel, objects: rows.objects - rows.imports });
+    Ok(())
 }
 
 async fn open_accounts(site: &Site, client: &Client, ledger: Ref, place: usize) -> Result<(), Error> {

@@ -88,7 +88,9 @@ impl Site {
         let data = options.machines.data.as_ref().map(|data| data.join(format!("run-{}", machine.run)));
         let dir = data.clone().or(options.keep.as_ref().map(|keep| keep.join("kernels")));
         let is_new = dir.as_ref().is_none_or(|dir| !dir.exists());
-        let network = options.programs.network(workload.kernels, |mut local| {
+        let directory_kernel = super::recovery::directory_kernel(workload, &options.programs)?;
+        let kernels = workload.kernels + usize::from(directory_kernel.is_some());
+        let network = options.programs.network(kernels, |mut local| {
             (local.dir, local.copies, local.spread) = (dir, workload.copies, machine.spread.clone());
             local.limits = workload.limits();
             local
@@ -105,7 +107,7 @@ impl Site {
             let writers = network.slots().len().min(workload.kernels);
             recorder.record(Event::Probe { sync_p99_ms: probe::sync_p99_ms(network.root(), writers)? });
         }
-        let neighbours = neighbours(workload, &machine);
+        let neighbours = neighbours(workload, directory_kernel, &machine);
         let needs_door = |slot: &Slot| workload.shapes_clients() && machine.client_door(*slot).is_none();
         let doors =
             network.slots().into_iter().filter(needs_door).map(|slot| Ok((slot, network.spare_address()?)));
@@ -122,7 +124,7 @@ impl Site {
             ids: Ids { seed: workload.seed },
             programs: options.programs.clone(),
             upgrade: options.upgrade,
-            directory_kernel: super::recovery::directory_kernel(workload, &options.programs)?,
+            directory_kernel,
             kernels: Vec::new(),
             compiled: OnceCell::new(),
             resumed: clock.has_begun(),
@@ -140,7 +142,7 @@ impl Site {
             generation: AtomicU32::new(0),
             directory: RwLock::new(None),
         };
-        site.kernels = (0..workload.kernels).map(kernel).collect();
+        site.kernels = (0..kernels).map(kernel).collect();
         if !options.direct {
             site.wire()?;
         }
@@ -202,7 +204,7 @@ impl Site {
 
     fn wire(&self) -> Result<()> {
         let (network, proxy) = (&self.network, &self.proxy);
-        for slot in (0..self.workload.kernels).flat_map(|kernel| self.copies_of(kernel)) {
+        for slot in (0..network.kernels()).flat_map(|kernel| self.copies_of(kernel)) {
             network
                 .advertise(slot, proxy.route(ANY_PORT, network.addresses(slot).peer, None, self.end(slot))?);
         }
@@ -257,7 +259,7 @@ impl Site {
             };
             join(DOOR, half(sites.map_or(0.0, |sites| distance_ms(sites.clients)), 0.0));
             let peers =
-                workload.peers[slot.kernel].iter().map(|(peer, pair)| (*peer, pair.rtt_ms, pair.jitter_ms));
+                workload.links_of(slot.kernel).map(|(peer, pair)| (peer, pair.rtt_ms, pair.jitter_ms));
             for (peer, rtt_ms, jitter_ms) in peers.chain([(slot.kernel, 0.0, 0.0)]) {
                 for other in self.copies_of(peer) {
                     join(self.end(other), half(rtt_ms + distance_ms(other.copy), jitter_ms));
@@ -292,12 +294,17 @@ impl Site {
 }
 
 /// The other machines that have a copy, or the clients, of a kernel that this one has or is linked to.
-fn neighbours(workload: &Workload, machine: &Machine) -> Vec<usize> {
+/// Every kernel deals with the directory's.
+fn neighbours(workload: &Workload, directory: Option<usize>, machine: &Machine) -> Vec<usize> {
     let places =
         |kernel| machine.placement.machines_of(kernel).chain([machine.placement.clients_machine(kernel)]);
     let ours = (0..workload.kernels).filter(|kernel| places(*kernel).any(|place| place == machine.place));
     let near = ours.flat_map(|kernel| workload.peers[kernel].keys().copied().chain([kernel]));
-    near.flat_map(places)
+    let has_directory = directory.into_iter().flat_map(places).any(|place| place == machine.place);
+    let parties = 0..if has_directory { workload.kernels } else { 0 };
+    near.chain(directory)
+        .chain(parties)
+        .flat_map(places)
         .filter(|place| *place != machine.place)
         .collect::<BTreeSet<_>>()
         .into_iter()

@@ -74,6 +74,11 @@ impl Workload {
         self.peers[kernel][&peer].refs_each_way.saturating_sub(2 * self.ledgers() as u64)
     }
 
+    /// The kernel's linked peers. The directory's kernel, which follows the file's, has none.
+    pub fn links_of(&self, kernel: usize) -> impl Iterator<Item = (usize, &Pair)> {
+        self.peers.get(kernel).into_iter().flatten().map(|(peer, pair)| (*peer, pair))
+    }
+
     /// In the order that the file gives.
     pub fn members(&self, kernels: &Kernels) -> Vec<usize> {
         match kernels {

@@ -57,7 +57,7 @@ pub async fn a_hold_past_its_time(stage: &mut Stage) -> Result<()> {
 pub async fn a_leg_in_doubt(stage: &mut Stage) -> Result<()> {
     let (site, network) = (&stage.site, &stage.site.network);
     let (mut market, when) = (Market::open(site).await?, Condition::new(site, "condition").await?);
-    let directory = market.enrol(site, B).await?;
+    let directory = market.enrol(site).await?;
     let payment = market.fund(site, market.payment("doubted", 1, 10), &when).await?;
     site.slots(C).try_for_each(|slot| network.wipe(slot))?;
     when.fulfil(site).await?;

@@ -89,7 +89,7 @@ pub async fn jumps_of_the_clock(stage: &mut Stage) -> Result<()> {
     }
 
     stage.loosen_clocks(B).await?;
-    market.enrol(&stage.site, C).await?;
+    market.enrol(&stage.site).await?;
     let backup = stage.back_up(B).await?;
     market.pay(&stage.site, "lost", 2, 1).await?;
     stage.site.restore(B, &backup)?;

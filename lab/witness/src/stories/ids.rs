@@ -40,7 +40,7 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
     let ids = lookalikes();
     let [first, held, last] =
         [0, 1, 2].map(|third| Vec::from_iter(ids.iter().skip(third).step_by(3).cloned()));
-    let directory = if upgrade.is_none() { Some(market.enrol(&stage.site, C).await?) } else { None };
+    let directory = if upgrade.is_none() { Some(market.enrol(&stage.site).await?) } else { None };
     let empty_escrow = stage.keep_backup(A).await?;
     stage.pay_all(&market, &first).await?;
     let early_ledger = stage.keep_backup(B).await?;
@@ -93,7 +93,7 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
 
     let directory = match directory {
         Some(directory) => directory,
-        None => market.enrol(&stage.site, C).await?,
+        None => market.enrol(&stage.site).await?,
     };
     stage.go_back(B, &early_ledger).await?;
     if upgrade.is_some() {

@@ -74,9 +74,9 @@ impl Market {
         Ok(Self { desk: site.get_url(&escrow, "desk", json!([])).await?, escrow, ledgers, tellers })
     }
 
-    /// Gives it a directory, at a kernel that the story does not lose.
-    pub async fn enrol(&self, site: &Site, kernel: usize) -> Result<Directory> {
-        let directory = Directory::deploy(site, kernel).await?;
+    /// For a story that is among the [`ENROLLED`](super::ENROLLED).
+    pub async fn enrol(&self, site: &Site) -> Result<Directory> {
+        let directory = Directory::deploy(site, super::D).await?;
         directory.enrol(site, &self.escrow, "escrow").await?;
         for ledger in &self.ledgers {
             directory.enrol(site, ledger, "ledger").await?;

@@ -47,6 +47,21 @@ use crate::{
 const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
+/// The directory's kernel, which only the [`ENROLLED`] stories have.
+const D: usize = 3;
+const ENROLLED: [&str; 11] = [
+    "a_leg_in_doubt",
+    "jumps_of_the_clock",
+    "ids_of_every_shape",
+    "a_leg_by_every_route",
+    "a_restored_escrow_that_reaches_no_ledger",
+    "a_ledger_restored_under_load",
+    "a_move_while_a_peer_is_wiped",
+    "a_restored_escrow_with_a_full_link",
+    "a_restored_escrow",
+    "a_ledger_lost_before_its_commit",
+    "a_ledger_lost_before_the_decision",
+];
 const AT_ONCE: usize = 4;
 const EVERY_ROW: Paging = Paging { from: 0, limit: 1000 };
 const HOUR_MS: u64 = 3_600_000;
@@ -148,8 +163,9 @@ pub async fn run(
     if !only_short {
         (together, alone) = ([LONG, WITH_COPIES, SHORT].concat(), ALONE.concat());
     }
-    let tell = async |(_, copies, story): Story| {
-        let mut stage = Stage::set(program, copies).await?;
+    let tell = async |(name, copies, story): Story| {
+        let last_kernel = if ENROLLED.contains(&name) { D } else { C };
+        let mut stage = Stage::set(program, last_kernel + 1, copies).await?;
         story(&mut stage).await.map_err(|error| anyhow!("{error:#}{}", stage.site.deaths()))?;
         Ok(stage.verdict)
     };
@@ -165,7 +181,7 @@ pub async fn run(
 
 /// The story that begins on an earlier release. Its kernels have no actors.
 pub async fn run_upgrade(program: &Path, upgrade: &Upgrade) -> Result<Verdict> {
-    let site = Site::start(Runner::Installed(&upgrade.from), 3, 1, |_| {}).await?;
+    let site = Site::start(Runner::Installed(&upgrade.from), D + 1, 1, |_| {}).await?;
     let mut stage = Stage { site, actors: Vec::new(), verdict: Verdict::default(), program: program.into() };
     let told = ids::ids_through_an_upgrade(&mut stage, upgrade).await;
     told.map_err(|error| anyhow!("{error:#}{}", stage.site.deaths()))?;
@@ -205,8 +221,8 @@ fn rejection(answer: &Answer) -> Option<(&str, Effect)> {
 }
 
 impl Stage {
-    async fn set(program: &Path, copies: usize) -> Result<Self> {
-        let site = Site::start(Runner::Faulty(program), 3, copies, |_| {}).await?;
+    async fn set(program: &Path, kernels: usize, copies: usize) -> Result<Self> {
+        let site = Site::start(Runner::Faulty(program), kernels, copies, |_| {}).await?;
         let mut stage =
             Self { site, actors: Vec::new(), verdict: Verdict::default(), program: program.into() };
         for kernel in [A, B, C] {

@@ -36,7 +36,7 @@ impl Bank {
     ) -> Result<(Self, vatkeep_proxy::Fault)> {
         let (site, mut ledgers, mut legs) = (&stage.site, Vec::new(), Vec::new());
         let escrow = site.deploy(A, "escrow", vatkeep_vats::ESCROW).await?;
-        let directory = Directory::deploy(site, C).await?;
+        let directory = Directory::deploy(site, super::D).await?;
         directory.enrol(site, &escrow, "escrow").await?;
         for (kernel, amount) in [(A, -10), (B, -10), (C, 20)] {
             let ledger = site.deploy(kernel, "ledger", vatkeep_vats::LEDGER).await?;

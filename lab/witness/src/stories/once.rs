@@ -42,7 +42,7 @@ impl Stage {
 
 pub async fn a_leg_by_every_route(stage: &mut Stage) -> Result<()> {
     let market = Market::open(&stage.site).await?;
-    market.enrol(&stage.site, C).await?;
+    market.enrol(&stage.site).await?;
     let backup = stage.back_up(A).await?;
     for _ in 0..2 {
         let got = market.pay(&stage.site, "first", 1, 10).await?;
@@ -112,7 +112,7 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
     let mut market = Market::open(&stage.site).await?;
     // The cuts also hide the directory, and without that only the root takes a settlement.
     let desk = std::mem::replace(&mut market.desk, market.escrow.clone());
-    market.enrol(&stage.site, C).await?;
+    market.enrol(&stage.site).await?;
     let backup = stage.back_up(A).await?;
     ensure!(market.pay(&stage.site, "paid", 1, 10).await? == "committed", "nothing was lost");
     let hurried = |id, account| {
@@ -164,7 +164,7 @@ pub async fn a_restored_escrow_that_reaches_no_ledger(stage: &mut Stage) -> Resu
 pub async fn a_ledger_restored_under_load(stage: &mut Stage) -> Result<()> {
     let (site, told) = (&stage.site, RefCell::new(BTreeMap::new()));
     let market = Market::open(site).await?;
-    market.enrol(site, C).await?;
+    market.enrol(site).await?;
     let ledger = &market.ledgers[PAYER];
     let mut follower = Follower::<Entry>::new(site.get_url(ledger, "reader", json!([])).await?);
     let open = std::cell::Cell::new(true);
@@ -244,7 +244,7 @@ pub async fn a_ledger_restored_under_load(stage: &mut Stage) -> Result<()> {
 pub async fn a_move_while_a_peer_is_wiped(stage: &mut Stage) -> Result<()> {
     let site = &stage.site;
     let mut market = Market::open(site).await?;
-    let directory = market.enrol(site, A).await?;
+    let directory = market.enrol(site).await?;
     ensure!(market.pay(site, "paid", 1, 10).await? == "committed", "nothing was paid");
     let when = Condition::new(site, "condition").await?;
     let deal = market.fund(site, market.payment("open", 1, 20), &when).await?;

@@ -29,7 +29,7 @@ pub async fn a_restored_escrow_with_a_full_link(stage: &mut Stage) -> Result<()>
     site.network.configure(A, |config| config.limits.peer_outbox_entries = 100)?;
     site.restart(A).await?;
     let market = Market::open(site).await?;
-    market.enrol(site, C).await?;
+    market.enrol(site).await?;
     ensure!(market.pay(site, "first", 1, 1).await? == "committed", "nothing was paid");
     site.network.kill(B);
     let (mut queued, mut is_full) = (Vec::new(), false);

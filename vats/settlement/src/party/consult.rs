@@ -194,9 +194,10 @@ impl Party {
     /// Returns whether it has taken another's key.
     fn enrol(&mut self, directory: &str, key: Option<&str>, is_unused: bool) -> Result<bool> {
         let is_same = self.directory.as_deref() == Some(directory);
-        // One that comes with a key must go where its log is.
+        let is_heir = key.is_some_and(|key| key.trim() != self.recovery_key());
+        // One that takes a lost party's place must go where that one's log is.
         ensure!(
-            is_same || key.is_some() || !is_here(directory),
+            is_same || is_heir || !is_here(directory),
             "that directory is on this vat's own kernel, so one lost disk would take both; give it a kernel that has no escrow or ledger"
         );
         if let Some(own) = self.directory.as_ref().filter(|_| !is_same && self.counts.recorded > 0) {
@@ -204,7 +205,6 @@ impl Party {
                 "it is enrolled at {own}; if that one is gone for good, call `gone` with \"{DIRECTORY}\" first"
             );
         }
-        let is_heir = key.is_some_and(|key| key.trim() != self.recovery_key());
         if let Some(key) = key.filter(|_| is_heir) {
             ensure!(
                 is_unused,

@@ -88,6 +88,9 @@ fn a_directory_on_a_partys_kernel_is_refused_and_a_stored_one_is_an_alarm_until_
     enrol(bank).unwrap();
     ledger.gone("directory").wait().unwrap();
     assert!(enrol(bank).unwrap_err().message().contains("one lost disk would take both"));
+    let own_key = ledger.recovery_key().wait().unwrap();
+    let refusal = ledger.enrol(bank.address_of("directory"), Some(own_key)).wait().unwrap_err();
+    assert!(refusal.message().contains("one lost disk would take both"));
     enrol(market.hub).unwrap();
     assert_eq!(market.alarms(bank), []);
 }
