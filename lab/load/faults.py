@@ -277,12 +277,16 @@ class Nemesis:
             kernel.restore(path)
             sleep(self.dice.choice([0, 0, 2]))
         self.recover(kernels)
+        for hub in (it for it in kernels if it in self.net.hubs):
+            for bank in (it for it in kernels if it in self.net.banks):
+                hub.call(hub.escrow, "dismiss", bank.name)
         for it in losses:
             it.update(t1=now())
 
     def recover(self, kernels: Kernel) -> None:
         for it in kernels:
             it.whole()
+            it.cli("url", "keep", "--yes")
         if not until(lambda: not self.net.unrecovered(), 120, 0.5):
             raise RuntimeError(f"no recovery in 120 s: {self.net.unrecovered()}")
         for kernel in kernels:

@@ -59,6 +59,9 @@ pub(super) enum Task {
     /// Asks the directory at this address for a ledger that could be a witness.
     #[serde(rename = "Recruit")]
     Recruit(String, Resolver<()>),
+    /// As `SeekInside`, having logged so many.
+    #[serde(rename = "LogInside")]
+    LogInside(u64, u32),
 }
 
 /// Only the kernel ever holds it.
@@ -132,7 +135,10 @@ impl Task {
                 }
             }
             Self::LogFunded(from) => return this.update(|escrow| escrow.log_funded_slice(from)),
-            Self::SeekInside(last) => return this.update(|escrow| escrow.seek_inside_slice(last)),
+            Self::SeekInside(last) => return this.update(|escrow| escrow.seek_inside_slice(last, 0)),
+            Self::LogInside(last, logged) => {
+                return this.update(|escrow| escrow.seek_inside_slice(last, logged));
+            }
             Self::Recruit(directory, done) => {
                 return super::recruiting::recruit(this, &directory, done).await;
             }

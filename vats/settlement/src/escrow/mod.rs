@@ -18,6 +18,7 @@ mod flight;
 mod forget;
 mod gather;
 mod known;
+mod left_inside;
 mod links;
 mod lone;
 mod names;
@@ -133,7 +134,7 @@ pub struct Escrow {
     /// The [deals of version 0.6](unmarked), and whether each may be called funded yet.
     #[map(name = "unmarked")]
     unmarked: Map<u64, bool>,
-    /// One row, unless version 0.6 was the last to run it.
+    /// The row 0, unless version 0.6 was the last to run it, and [another](left_inside::SOUGHT) unless 0.7 was.
     #[map(name = "has_witnesses")]
     has_witnesses: Map<u8, ()>,
     /// One row, once it has [sought a witness](recruiting) among the members.
@@ -142,6 +143,9 @@ pub struct Escrow {
     /// By how many milliseconds each ledger's wall clock was known to be ahead, at its last greeting.
     #[map(name = "leads")]
     leads: Map<String, i64>,
+    /// The ledgers that were [lost together with it](recovery::joint), until its operator has seen that.
+    #[map(name = "joint_losses")]
+    joint_losses: Map<String, ()>,
     /// Each ledger's gap, until all have reported. One that has may yet be given more, which a backup would lack.
     #[map(name = "gaps")]
     gaps: Map<String, u64>,
@@ -286,6 +290,7 @@ impl Escrow {
             has_witnesses: Map::new(),
             recruited_at: Map::new(),
             leads: Map::new(),
+            joint_losses: Map::new(),
             gaps: Map::new(),
             owed_books: Map::new(),
             returned: Map::new(),
@@ -332,6 +337,7 @@ impl Escrow {
         });
         this.update(|escrow| {
             escrow.has_witnesses.insert(&0, &());
+            escrow.has_witnesses.insert(&left_inside::SOUGHT, &());
             escrow.become_party(this, lacks_nothing);
         });
         this
@@ -554,6 +560,12 @@ impl Escrow {
     pub async fn gone(this: Ref<Self>, party: String) -> Result<()> {
         this.update(|it| it.give_up(&party))?;
         if this.read(Self::is_sure) { recorded(this).await } else { Ok(()) }
+    }
+
+    /// Ends the alarm that this ledger and the escrow were lost together.
+    pub async fn dismiss(this: Ref<Self>, ledger: String) -> Result<()> {
+        this.update(|escrow| escrow.dismiss_joint_loss(&ledger))?;
+        recorded(this).await
     }
 
     /// This and the next two are as the [ledger's](crate::Ledger::note).
@@ -829,11 +841,13 @@ impl Desk {
     }
 
     pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {
-        self.escrow.read(|escrow| escrow.find_for(this, || escrow.status(id.clone())))
+        self.escrow.read(|escrow| escrow.settlement_for(this, (&id, None), || escrow.status(id.clone())))
     }
 
     pub fn status_of(&self, this: Ref<Self>, id: String, payer: Side) -> Result<Option<Status>> {
-        self.escrow.read(|escrow| escrow.find_for(this, || escrow.status_of(id.clone(), payer.clone())))
+        self.escrow.read(|escrow| {
+            escrow.settlement_for(this, (&id, Some(&payer)), || escrow.status_of(id.clone(), payer.clone()))
+        })
     }
 
     /// As [`Escrow::payee`], if the escrow's operator allows it.
@@ -844,7 +858,9 @@ impl Desk {
     /// As [`Escrow::evidence`], with no legs and no reference.
     pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {
         self.escrow.read(|escrow| {
-            escrow.find_for(this, || escrow.gather_evidence(&id, payer.as_ref()).map(Evidence::without_terms))
+            escrow.settlement_for(this, (&id, payer.as_ref()), || {
+                escrow.gather_evidence(&id, payer.as_ref()).map(Evidence::without_terms)
+            })
         })
     }
 

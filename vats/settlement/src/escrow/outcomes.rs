@@ -202,14 +202,18 @@ impl EscrowReader {
     }
 
     pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {
-        self.escrow.read(|escrow| escrow.find_for(this, || escrow.gather_evidence(&id, payer.as_ref())))
+        self.escrow.read(|escrow| {
+            escrow.settlement_for(this, (&id, payer.as_ref()), || escrow.gather_evidence(&id, payer.as_ref()))
+        })
     }
 
     pub fn status_of(&self, this: Ref<Self>, id: String, payer: Side) -> Result<Option<Status>> {
-        self.escrow.read(|escrow| escrow.find_for(this, || escrow.status_of(id.clone(), payer.clone())))
+        self.escrow.read(|escrow| {
+            escrow.settlement_for(this, (&id, Some(&payer)), || escrow.status_of(id.clone(), payer.clone()))
+        })
     }
 
     pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {
-        self.escrow.read(|escrow| escrow.find_for(this, || escrow.status(id.clone())))
+        self.escrow.read(|escrow| escrow.settlement_for(this, (&id, None), || escrow.status(id.clone())))
     }
 }

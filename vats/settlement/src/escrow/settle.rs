@@ -10,10 +10,11 @@ use super::{
     links::{Flow, Link},
     lone::Lone,
     routes::Routes,
+    tellers::UNCONFIRMED,
     when::fingerprint,
 };
 use crate::{
-    DEFAULT_TIMEOUT_MS, Refusal,
+    Cause, DEFAULT_TIMEOUT_MS, Refusal,
     id::{Id, locked_deal_name},
     wire::Move,
 };
@@ -94,6 +95,9 @@ impl Escrow {
         if let Some(found) = self.find_by(&settlement.id, &id, payer.as_ref()) {
             if let Some(next) = self.take_when(this, &found, settlement, is_operator)? {
                 return Ok(next);
+            }
+            if !is_operator && self.may_have_had_outcome(&settlement.id, payer.as_ref()) {
+                return Err(Cause::UnderWay.refusal(UNCONFIRMED));
             }
             return self.recognise(this, settlement, found).map(|known| Next::Known(known.into()));
         }

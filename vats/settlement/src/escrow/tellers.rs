@@ -5,13 +5,15 @@
 
 use vatkeep_sdk::{granted, prelude::*};
 
-use super::{Escrow, Leg};
+use super::{Escrow, Leg, Outcome};
 use crate::{
     Accounts, Cause, Mandate, PATIENCE, Side,
+    id::Id,
     ledger::{IdState, LedgerAgent, LedgerAgentCalls},
     party::{self, Role},
 };
 
+pub(super) const UNCONFIRMED: &str = "the escrow was restored, and has yet to hear how this settlement ended";
 const NO_TELLER: &str = "its `ledger` is not a teller of this escrow, or has been revoked";
 const UNCONNECTED: &str = "its `ledger` is not a teller of this escrow, or has been revoked, and is no mandate or ledger that \
     the escrow has connected; `connect` it first";
@@ -88,6 +90,31 @@ impl Escrow {
             }
             found => Ok(found),
         }
+    }
+
+    /// As `find_for`, for a settlement.
+    pub(super) fn settlement_for<T, R>(
+        &self,
+        given: Ref<T>,
+        (id, payer): (&str, Option<&Side>),
+        find: impl FnOnce() -> Option<R>,
+    ) -> Result<Option<R>> {
+        let found = self.find_for(given, find)?;
+        if self.may_have_had_outcome(id, payer) {
+            return Err(Cause::LedgerUnavailable.refusal(UNCONFIRMED));
+        }
+        Ok(found)
+    }
+
+    /// Whether it is pending only because its outcome, which a client may have been told, has yet to be confirmed again.
+    pub(super) fn may_have_had_outcome(&self, id: &str, payer: Option<&Side>) -> bool {
+        if self.epoch.after == 0 {
+            return false;
+        }
+        let number = self.numbers.get(&Id::of(id).key_of(payer, self.counts.salt));
+        let Some(number) = number.filter(|number| *number <= self.epoch.after) else { return false };
+        let pending = self.attempt(number).filter(|it| it.outcome == Outcome::Pending);
+        pending.is_some_and(|it| it.end.is_some() || !self.may_decide(number))
     }
 
     pub(super) fn end_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {

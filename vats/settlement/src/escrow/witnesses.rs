@@ -3,7 +3,7 @@
 //!
 //! Once a ledger has refused or been silent for a second, or if there is none to ask, the facts also go in the log, so that the
 //! directory is their witness. The log is never pruned, so each search tries a ledger first. An escrow that has no directory
-//! elsewhere and no such ledger does without. Its log says when it begins and ceases to, so that it does not open by itself on a backup that
+//! then does without, as does one that has nothing at all elsewhere. Its log says when it begins and ceases to, so that it does not open by itself on a backup that
 //! may lack such tries.
 
 use vatkeep_sdk::prelude::*;
@@ -17,11 +17,10 @@ use super::{
     witnessed::{Fact, IN_LOG, Witnessed},
 };
 use crate::{
-    Cause, PATIENCE, SLICE_ROWS,
+    Cause, PATIENCE,
     ledger::DoorCalls,
     packing::{append, pack, unpack},
     party::{Party, Role},
-    resync::weight,
     wire::{self, End, Item},
 };
 
@@ -100,10 +99,7 @@ impl Escrow {
     }
 
     fn can_be_witnessed(&self) -> bool {
-        match self.party().read(Party::is_directory_here) {
-            Some(is_here) => !is_here || self.has_candidate(),
-            None => false,
-        }
+        self.party().read(Party::is_directory_here) == Some(false) || self.has_candidate()
     }
 
     pub(super) fn has_candidate(&self) -> bool {
@@ -123,7 +119,8 @@ impl Escrow {
     /// For when it may have got a directory or a ledger, or been restored.
     pub(super) fn review_witnesses(&mut self) {
         self.witnesses.lacks_inside &= !self.is_sure();
-        if self.witnesses.are_waived && self.is_sure() && self.can_be_witnessed() {
+        let is_enrolled = self.party().read(Party::is_enrolled);
+        if self.witnesses.are_waived && self.is_sure() && is_enrolled && self.can_be_witnessed() {
             self.waive_witnesses(false);
         }
         if self.witnesses.silent_in != incarnation() {
@@ -141,27 +138,8 @@ impl Escrow {
             self.party().update(|party| party.note_upgraded(at));
             self.log(&Act::UpgradedAt(at));
             Courier::spawn(self.this(), Task::LogFunded(0));
-            Courier::spawn(self.this(), Task::SeekInside(self.feed.last()));
         }
-    }
-
-    /// An outcome that has been pruned may have been inside, if any ledger is here.
-    pub(super) fn seek_inside_slice(&mut self, mut last: u64) {
-        let mut load = 0;
-        while last > self.feed.pruned() {
-            if load >= SLICE_ROWS {
-                return Courier::spawn(self.this(), Task::SeekInside(last));
-            }
-            let attempt = self.outcomes.get(&last).and_then(|(number, _)| self.attempt(number));
-            load += attempt.as_ref().map_or(1, |it| weight(it.leg_count as usize, it.row.len()));
-            if attempt.is_some_and(|it| self.located(it.terms.clone()).parts.iter().all(|it| it.is_beside)) {
-                return self.log(&Act::LastInside(last));
-            }
-            last -= 1;
-        }
-        if last > 0 && self.links.iter().any(|(_, row)| !unpack::<Link>(&row).is_remote) {
-            self.log(&Act::LastInside(last));
-        }
+        self.begin_seeking_inside();
     }
 
     fn end_silence(&mut self) {
@@ -260,11 +238,13 @@ impl Escrow {
             objections.is_some_and(|it| it.0.is_empty()) && standing.epoch == it.epoch && !standing.is_gone
         });
         let witness = witness.map(|it| it.ledger.as_str());
-        let is_waived = witness.is_none() && !self.can_be_witnessed();
+        let has_waited = !answered.is_empty() || search.begun.elapsed() >= TURN;
+        let has_no_other = has_waited && !self.party().read(Party::is_enrolled);
+        let is_waived = witness.is_none() && (has_no_other || !self.can_be_witnessed());
         if let (None, Some(refused)) = (witness, answered.last()) {
             self.witnesses.last = format!("{}\0", refused.ledger);
         }
-        let is_late = !answered.is_empty() || !search.asked.is_empty() && search.begun.elapsed() >= TURN;
+        let is_late = has_waited && answered.len() + search.asked.len() > 0;
         let witness =
             witness.or_else(|| (!is_waived && self.ask_directory(&mut search, is_late)).then_some(IN_LOG));
         if witness.is_some() || is_waived {

@@ -198,15 +198,17 @@ fn a_deal_that_both_backups_have_waits_for_its_payers_upgrade() {
     }
 }
 
-/// Version 0.6 pays within one kernel, and then between two. All is upgraded, and restored from before the first or the second.
-fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool) -> Enrolled<'_> {
+const A_WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Version 0.6 pays within one kernel, and then between two. At that `age` all is upgraded, and restored from before the first or the second.
+fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool, age: Duration) -> Enrolled<'_> {
     let market = beside_in_0_6(world);
     let older = back_up(world, &[market.hub]);
     assert_eq!(market.escrow.settle(market.inside("x", 10)).wait().unwrap().outcome, Outcome::Committed);
     world.run();
     let newer = back_up(world, &[market.hub]);
     (0..600).for_each(|id| _ = market.settle(&id.to_string(), 1));
-    world.run();
+    world.advance(age);
     (0..3).for_each(|part| market.upgrade(part));
     world.advance(A_WHILE);
     for _ in 0..2 {
@@ -218,10 +220,18 @@ fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool) -> Enrolled<'_> 
 }
 
 #[test]
+fn what_0_6_ended_within_one_kernel_in_its_last_days_outlasts_a_restore() {
+    let world = sandboxed();
+    let market = restore_after_0_6_paid_inside(&world, true, A_WHILE);
+    assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [390, 1600]));
+    market.assert_nothing_frozen();
+}
+
+#[test]
 fn a_backup_that_lacks_what_0_6_ended_within_one_kernel_opens_only_on_its_operators_word() {
     for lacks_it in [false, true] {
         let world = sandboxed();
-        let market = restore_after_0_6_paid_inside(&world, lacks_it);
+        let market = restore_after_0_6_paid_inside(&world, lacks_it, A_WEEK);
         let closed = || market.alarms(market.hub).iter().filter(|it| it.0.starts_with("closed_")).count();
         assert_eq!(closed(), if lacks_it { 2 } else { 0 });
         if lacks_it {
@@ -236,9 +246,9 @@ fn a_backup_that_lacks_what_0_6_ended_within_one_kernel_opens_only_on_its_operat
 
 #[test]
 #[should_panic = "it is lost"]
-fn known_issue_a_backup_from_before_what_0_6_ended_within_one_kernel_loses_it() {
+fn known_issue_a_backup_from_before_what_0_6_ended_within_one_kernel_long_before_its_upgrade_loses_it() {
     let world = sandboxed();
-    let market = restore_after_0_6_paid_inside(&world, true);
+    let market = restore_after_0_6_paid_inside(&world, true, A_WEEK);
     market.escrow.open_without("directory").wait().unwrap();
     world.advance(A_WHILE);
     assert_eq!(market.outcome("x"), Some(Outcome::Committed), "it is lost");

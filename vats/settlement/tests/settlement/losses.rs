@@ -235,6 +235,11 @@ impl<'w> Run<'w> {
             terms.sort_unstable();
             assert_eq!(*legs, terms, "{id} is not paid once and whole");
         }
+        for (escrow, ..) in self.escrows.iter().filter(|_| self.losses != Losses::InTurn) {
+            for connection in escrow.ledgers(None, None).wait().unwrap().rows {
+                escrow.dismiss(connection.ledger).wait().unwrap();
+            }
+        }
         for &kernel in &self.kernels {
             assert_eq!(
                 (self.world.status(kernel).alarms, self.world.suspended_calls(kernel)),

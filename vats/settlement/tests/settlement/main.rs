@@ -18,6 +18,7 @@ mod faults;
 mod file_answers;
 mod files;
 mod gate;
+mod joint;
 mod large;
 mod late;
 mod left_by_0_4;
@@ -31,6 +32,7 @@ mod lost_files;
 mod old_stores;
 mod recovery;
 mod releases;
+mod reopening;
 mod rights;
 mod room;
 mod settling;
@@ -221,7 +223,10 @@ impl<'w> Market<'w> {
         // Earlier versions have no such list.
         assert_eq!(self.escrow.unfinished(None, None).wait().map_or(Vec::new(), |page| page.rows), []);
         assert_eq!(self.world.suspended_calls(self.hub), []);
-        assert_eq!([self.hub, self.banks[0], self.banks[1]].map(|kernel| self.alarms(kernel)), [[], [], []]);
+        // That one is for the operator to dismiss, and freezes nothing.
+        let alarms =
+            |kernel| Vec::from_iter(self.alarms(kernel).into_iter().filter(|it| it.0 != "joint_loss"));
+        assert_eq!([self.hub, self.banks[0], self.banks[1]].map(alarms), [[], [], []]);
     }
 }
 

@@ -159,7 +159,9 @@ fn an_escrow_that_had_no_witness_opens_only_on_its_operators_word() {
     let market = beside(&world);
     let early = back_up(&world, &[market.hub]);
     market.escrow.gone("directory").wait().unwrap();
+    world.cut(market.hub, market.banks[1]);
     assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+    world.heal();
     market.enrol(market.escrow, None);
     restore(&world, &back_up(&world, &[market.hub]));
     market.assert_nothing_frozen();
@@ -581,10 +583,27 @@ fn if_all_forget_that_its_only_deal_was_freed_an_account_that_spent_the_money_re
 }
 
 #[test]
-#[should_panic = "the settlement is lost"]
-fn known_issue_an_escrow_with_no_directory_loses_its_settlements_with_its_disk() {
+fn an_escrow_with_no_directory_has_a_ledger_elsewhere_as_its_witness_and_does_not_stop_with_it() {
     let world = World::new();
     let market = beside(&world);
+    market.escrow.gone("directory").wait().unwrap();
+    let backups = back_up(&world, &[market.hub]);
+    assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
+    restore(&world, &backups);
+    market.escrow.open_without("directory").wait().unwrap();
+    world.advance(A_WHILE);
+    assert_eq!((market.outcome("x"), market.balances()[0]), (Some(Outcome::Committed), 990));
+
+    world.cut(market.hub, market.banks[1]);
+    assert_eq!(market.settle_inside("y", 10), Outcome::Committed);
+}
+
+#[test]
+#[should_panic = "the settlement is lost"]
+fn known_issue_an_escrow_with_no_directory_and_no_witness_loses_its_settlements_with_its_disk() {
+    let world = World::new();
+    let market = beside(&world);
+    market.escrow.disconnect(NAMES[1]).wait().unwrap();
     market.escrow.gone("directory").wait().unwrap();
     let backups = back_up(&world, &[market.hub]);
     assert_eq!(market.settle_inside("x", 10), Outcome::Committed);

@@ -7,6 +7,7 @@ mod book;
 mod deals;
 mod earlier;
 mod gone;
+mod joint;
 mod logged;
 mod reports;
 mod session;
@@ -106,6 +107,10 @@ pub(crate) enum Act {
     UpgradedAt(Time),
     /// Version 0.6 may have reached this outcome within the kernel, with no witness.
     LastInside(u64),
+    /// The log now has those too, but for any up to this one.
+    InsideLogged(u64),
+    /// This ledger was lost together with the escrow, or the operator has dismissed that.
+    JointLoss(String, bool),
 }
 
 impl From<Note> for Act {
@@ -170,6 +175,8 @@ impl Role for Escrow {
             }
             Act::Witnessed => {}
             Act::LastInside(outcome) => self.witnesses.lacks_inside |= self.feed.last() < outcome,
+            Act::InsideLogged(left_out) => self.witnesses.lacks_inside = self.feed.last() < left_out,
+            Act::JointLoss(ledger, stands) => self.set_joint_loss(&ledger, stands),
             Act::Facts(at, facts) => return Ok(facts.iter().map(|it| self.replay_fact(at, it)).sum()),
             Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
             Act::Funded(number, deal) => return Ok(self.replay_funded(number, &deal)),

@@ -131,6 +131,10 @@ impl Escrow {
             None => _ = self.owed_books.remove(ledger),
         }
         self.keep_link(ledger, &link);
+        // What only a ledger beside the escrow had, a witness has too.
+        if link.is_remote && link.standing.gap.is_some() && greeting.gap.is_some() {
+            self.note_joint_loss(ledger);
+        }
         if self.party().read(|party| party.waits_for(&link.tie(ledger))) {
             return Ok(Some(if link.standing.gap.is_some() { Step::Ask(0) } else { Step::Judge(0) }));
         }
