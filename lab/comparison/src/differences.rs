@@ -1,0 +1,74 @@
+//! Where two runs differ, and why they may.
+
+use std::{collections::BTreeSet, fmt};
+
+use serde_json::Value as Json;
+
+use crate::Seen;
+
+/// One field that differs. An absent one is `null`.
+#[derive(Debug)]
+pub struct Difference<'a> {
+    pub what: &'a str,
+    pub path: Vec<String>,
+    pub old: &'a Json,
+    pub new: &'a Json,
+}
+
+pub struct Known {
+    pub reason: &'static str,
+    covers: fn(&Difference<'_>) -> bool,
+}
+
+/// Each is as narrow as its reason.
+pub const KNOWN: [Known; 1] = [Known {
+    reason: "a `reason` is for people, and its `code` is the same",
+    covers: |found| found.field() == "reason" && found.old.is_string() && found.new.is_string(),
+}];
+
+impl Difference<'_> {
+    fn field(&self) -> &str {
+        self.path.last().map_or("", |field| field)
+    }
+
+    pub fn reason(&self) -> Option<&'static str> {
+        KNOWN.iter().find(|known| (known.covers)(self)).map(|known| known.reason)
+    }
+}
+
+impl fmt::Display for Difference<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { what, path, old, new } = self;
+        write!(f, "{what}\n  at /{}\n  0.7.0: {old}\n  today: {new}", path.join("/"))
+    }
+}
+
+pub fn between<'a>(old: &'a [Seen], new: &'a [Seen]) -> Vec<Difference<'a>> {
+    assert_eq!(old.len(), new.len(), "both runs play one script");
+    let mut found = Vec::new();
+    for (old, new) in old.iter().zip(new) {
+        descend(
+            Difference { what: &old.what, path: Vec::new(), old: &old.value, new: &new.value },
+            &mut found,
+        );
+    }
+    found
+}
+
+fn descend<'a>(whole: Difference<'a>, found: &mut Vec<Difference<'a>>) {
+    let mut visit = |step: String, old: &'a Json, new: &'a Json| {
+        let path = whole.path.iter().cloned().chain([step]).collect();
+        descend(Difference { what: whole.what, path, old, new }, found);
+    };
+    match (whole.old, whole.new) {
+        (old, new) if old == new => {}
+        (old @ Json::Object(old_fields), new @ Json::Object(new_fields)) => {
+            let names = BTreeSet::from_iter(old_fields.keys().chain(new_fields.keys()));
+            names.into_iter().for_each(|name| visit(name.clone(), &old[name], &new[name]));
+        }
+        (Json::Array(old), Json::Array(new)) if old.len() == new.len() => {
+            (0..old.len()).for_each(|place| visit(place.to_string(), &old[place], &new[place]));
+        }
+        _ => found.push(whole),
+    }
+}
