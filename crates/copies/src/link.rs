@@ -30,12 +30,11 @@ pub(crate) struct Link {
     pub report: Option<Report>,
     /// As it last reported, or said as the leader, in any session.
     pub committed_index: u64,
-    /// The lineage of its entries if it has any, and [`Report::original`]. These four are as it last reported, in any
+    /// The lineage of its entries if it has any, and [`Report::original`]. These three are as it last reported, in any
     /// session.
     pub holds: Option<Lineage>,
     pub is_original: bool,
     pub is_empty: bool,
-    pub is_of_earlier_release: bool,
     /// What had been committed when it was last out of reach.
     pub missed_index: u64,
     /// Its log is of another lineage.

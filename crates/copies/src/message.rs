@@ -157,7 +157,7 @@ pub(crate) struct Report {
     pub vitals: Vitals,
     #[serde(with = "present")]
     pub standing: Standing,
-    /// It follows the envelope. A copy of 0.5 sends none, and could not run from what this release has written.
+    /// It follows the envelope.
     #[serde(skip)]
     pub outlook: Option<Outlook>,
     /// It follows that. A copy of 0.6 sends none.

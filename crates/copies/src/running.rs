@@ -12,7 +12,6 @@ mod freshness;
 mod handing_over;
 mod health;
 mod hearing;
-mod holding_back;
 mod leading;
 mod lineage;
 mod notices;
@@ -58,16 +57,14 @@ const LEASE_TICKS: usize = 11;
 const REPORT_TICKS: u64 = 10;
 /// Appends in flight to one copy. Past this, later entries share messages.
 const WINDOW_MESSAGES: usize = 32;
-/// As a ballot names it. 0.5 is 1.
-const THIS_RELEASE: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq, Default, Serialize, Deserialize)]
 struct Ballot {
     lineage: Option<Lineage>,
     term: u64,
     vote: u64,
-    /// The latest release that is known to have led.
-    release: u8,
+    /// It only keeps its place in the format.
+    unused: u8,
     followed: Followed,
     stop: Stop,
 }
@@ -81,13 +78,6 @@ enum Stop {
     Unnoted,
     None,
     Pledged(Pledge),
-}
-
-impl Ballot {
-    /// A copy of an earlier release could then not run from the log.
-    fn is_upgraded(self) -> bool {
-        self.release >= THIS_RELEASE
-    }
 }
 
 pub(crate) struct Running {
@@ -137,7 +127,6 @@ pub(crate) struct Running {
     yielded_in_term: Option<u64>,
     request: Option<handing_over::Request>,
     sparing: sparing::Sparing,
-    held_back: VecDeque<holding_back::HeldBack>,
     standing_by: standing_by::StandingBy,
     freshness: freshness::Freshness,
 }
@@ -224,7 +213,6 @@ impl Running {
             yielded_in_term: None,
             request: None,
             sparing: Default::default(),
-            held_back: VecDeque::new(),
             standing_by: Default::default(),
             freshness: freshness::Freshness::new(context),
         };
@@ -273,10 +261,6 @@ impl Running {
 
     pub fn leads(&self) -> bool {
         self.node.raft.state == StateRole::Leader
-    }
-
-    fn is_of_earlier_release(&self, copy: u64) -> bool {
-        self.links.get(&copy).is_some_and(|link| link.is_of_earlier_release)
     }
 
     fn position(&self, index: u64) -> Position {
@@ -362,7 +346,6 @@ impl Running {
             self.handle_ready(context)?;
         }
         self.send_saved_if_due(context);
-        self.send_held_back(context);
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
         }
@@ -381,8 +364,6 @@ impl Running {
 
     fn ballot(&self) -> Ballot {
         let raft = &self.node.raft;
-        let is_led = self.leads() || self.links.get(&raft.leader_id).and_then(Link::outlook).is_some();
-        let release = if is_led { THIS_RELEASE } else { self.saved.release };
         let mut followed = self.saved.followed;
         if self.history.guarded_since().is_some() && ![raft::INVALID_ID, raft.id].contains(&raft.leader_id) {
             followed = followed.with(raft.term, || self.store().last().term);
@@ -391,9 +372,9 @@ impl Running {
             lineage: self.lineage,
             term: raft.term,
             vote: raft.vote,
-            release,
             followed,
             stop: Stop::None,
+            ..self.saved
         }
     }
 
@@ -438,22 +419,12 @@ impl Running {
             early.into_iter().map(|it| (it, false)).chain(late.into_iter().map(|it| (it, true)))
         {
             let waits = match message.msg_type {
-                // It would keep no digests, which would later look like a fork.
-                MessageType::MsgSnapshot | MessageType::MsgAppend
-                    if self.history.guarded_since().is_some() && self.is_of_earlier_release(message.to) =>
-                {
-                    continue;
-                }
                 MessageType::MsgSnapshot => {
                     self.begin_transfer(context, message.to);
                     continue;
                 }
                 MessageType::MsgHeartbeatResponse => false,
                 MessageType::MsgAppend if !self.note_append(context, &message) => continue,
-                MessageType::MsgAppend if self.is_of_earlier_release(message.to) => {
-                    self.hold_back(context, message);
-                    continue;
-                }
                 // A copy that cannot lead must not be the one with the most recent log after a crash or a power cut.
                 MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
                 _ => late,

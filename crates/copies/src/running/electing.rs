@@ -276,42 +276,6 @@ impl Running {
         }
     }
 
-    /// Whether the candidate is of an earlier release, and would exit if it were elected. It is elected all the same if
-    /// this copy must catch up, and every other has shown that it cannot help. One that is away may come back.
-    pub(super) fn is_too_old(&self, context: &Context, candidate: u64) -> bool {
-        let has_heard_all =
-            || self.others(context).iter().all(|&copy| self.reported_last(context, copy).is_some());
-        self.saved.is_upgraded()
-            && self.is_of_earlier_release(candidate)
-            && (self.has_joined() || !has_heard_all() || !self.is_ahead_of_this_release(context, candidate))
-    }
-
-    /// Whether the copy's log is more recent than that of every copy of this release that answers.
-    pub(super) fn is_ahead_of_this_release(&self, context: &Context, copy: u64) -> bool {
-        let upgraded = self.links.keys().filter(|&&copy| !self.is_of_earlier_release(copy));
-        let lasts = upgraded.filter_map(|&copy| self.reported_last(context, copy));
-        self.reported_last(context, copy) > Some(lasts.fold(recency(self.store().last()), Ord::max))
-    }
-
-    /// A leader's log has grown since it reported.
-    fn reported_last(&self, context: &Context, copy: u64) -> Option<(u64, u64)> {
-        let link = self.links.get(&copy).filter(|link| link.is_reachable(context.tick))?;
-        let leads = link.vitals().is_some_and(|vitals| vitals.leads);
-        link.report.as_ref().filter(|_| !leads).map(|report| recency(report.last))
-    }
-
-    /// Such a rival may [outrank](Self::outranks) this copy, and withhold its pre-vote for ever. Its asking shows as well
-    /// as a pre-vote would that it has lost the leader.
-    pub(super) fn stand_instead(&mut self, rival: &Message) {
-        let theirs = recency(Position { index: rival.index, term: rival.log_term });
-        if rival.term == self.node.raft.term + 1 && recency(self.store().last()) >= theirs {
-            let (from, to, term) = (rival.from, rival.to, rival.term);
-            let msg_type = MessageType::MsgRequestPreVoteResponse;
-            // Only a copy that is asking for pre-votes heeds it.
-            let _ = self.node.step(Message { msg_type, from, to, term, ..Default::default() });
-        }
-    }
-
     /// Of two copies that ask for pre-votes at once, only one may get the other's, or they would split the vote. That
     /// one asks again at once, since the other has evidently given up the leader too. If it has not won in good time, it may be
     /// unable to, and gives way.

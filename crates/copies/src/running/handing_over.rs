@@ -4,7 +4,7 @@
 //! often behind for a moment, so a request stands until one does, and the kernel serves meanwhile.
 
 use super::Running;
-use crate::{core::Context, link::Link};
+use crate::core::Context;
 
 /// For how long a request stands.
 const REQUEST_TICKS: u64 = 200;
@@ -34,7 +34,7 @@ impl Running {
         let sound = self.successor(context, to, |copy| self.answers_and_is_sound(context, copy));
         let Some(chosen) = self.hand_over_now(context, to).or(sound) else {
             let who = to.map_or("no other copy is".into(), |to| format!("copy {to} is not"));
-            return Err(format!("{who} a voter that answers and is sound, and runs this release"));
+            return Err(format!("{who} a voter that answers and is sound"));
         };
         self.yielded_in_term = Some(term);
         self.request_hand_over(context, chosen);
@@ -72,11 +72,10 @@ impl Running {
         2 * round_trip_us.unwrap_or(0) / context.config.tick_us
     }
 
-    /// The other voters that are wanted, and run this release.
+    /// The other voters that are wanted.
     pub(super) fn heirs(&self, context: &Context) -> impl Iterator<Item = u64> {
         let (config, voters) = (&context.config, self.history.current.voters.iter().copied());
-        let others = voters.filter(|copy| *copy != config.this && config.wanted.contains(copy));
-        others.filter(|copy| self.links.get(copy).and_then(Link::outlook).is_some())
+        voters.filter(|copy| *copy != config.this && config.wanted.contains(copy))
     }
 
     /// The best heir that is able, which must be `to` if that is given.

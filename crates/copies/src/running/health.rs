@@ -25,7 +25,7 @@ const PROBATION_TICKS: u64 = 40;
 #[derive(Default)]
 pub(super) struct Health {
     /// Beats since the last sync in which this copy had entries to sync. A leader counts only those in which the
-    /// other two had already synced some, unless it sends one of them only what it has synced itself.
+    /// other two had already synced some.
     stalled_beats: u64,
     /// Those in which any other had. One that is behind may be waiting for this very disk.
     outpaced_beats: u64,
@@ -87,10 +87,9 @@ impl Running {
 
     pub(super) fn count_stalls(&mut self, context: &Context, beats: u64) {
         let least_hung_beats = LEAST_HUNG_BEATS.max(self.excused_beats(context));
-        let holds_one_back = self.links.values().any(|link| link.is_of_earlier_release);
         let job = context.maintaining_since_us.map(|since_us| (since_us, self.store().progress()));
         let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
-        let is_behind = !leads || holds_one_back || raft.raft_log.committed > raft.raft_log.persisted;
+        let is_behind = !leads || raft.raft_log.committed > raft.raft_log.persisted;
         if is_behind && !self.unsynced.is_empty() {
             // The sync may have only just begun.
             health.stalled_beats += if health.stalled_beats == 0 { 1 } else { beats };

@@ -123,12 +123,6 @@ impl Running {
                 }
                 false
             }
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if self.is_too_old(context, from) =>
-            {
-                self.stand_instead(&message);
-                false
-            }
             MessageType::MsgRequestPreVote if self.outranks(context, &message) => false,
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.rejoin.may_vote_for(Position { index: message.index, term: message.log_term })
@@ -188,7 +182,6 @@ impl Running {
         self.hear_vitals(context, from, report.term, &report.vitals);
         let link = self.links.get_mut(&from).expect("it was just admitted");
         (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
-        link.is_of_earlier_release = report.outlook.is_none();
         (link.committed_index, link.report) = (report.committed.index, Some(report));
         self.tell_of_space(context);
         self.review_lineage(context)?;

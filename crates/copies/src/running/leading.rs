@@ -359,19 +359,6 @@ impl Running {
         link.is_some_and(|link| link.is_sound(context.tick))
     }
 
-    /// Voters that stay, and may be of a release that knows nothing of forks.
-    fn not_known_to_be_upgraded(&self, context: &Context) -> impl Iterator<Item = u64> {
-        let config = &context.config;
-        let stays = |copy: &u64| *copy != config.this && config.wanted.contains(copy);
-        self.history
-            .current
-            .voters
-            .iter()
-            .copied()
-            .filter(stays)
-            .filter(|&copy| self.heirs(context).all(|it| it != copy))
-    }
-
     /// Of this leader's whole log, with the entries that the store has yet to be given.
     fn digest(&self) -> Option<u64> {
         let unstable = &self.node.raft.raft_log.unstable;
@@ -393,9 +380,6 @@ impl Running {
         let reachable = |copy| reachable(copy) || context.tick < KEEP_LOG_TICKS / 4;
         let current = &self.history.current;
         let begins_guard = current.guard.is_none() && current.repeat && config.wanted.len() >= FOUR;
-        if begins_guard && self.not_known_to_be_upgraded(context).next().is_some() {
-            return;
-        }
         if let Some(next) = current
             .next(config.this, &config.wanted, reachable, |copy| self.is_within(LAG_TICKS, context, copy))
         {

@@ -183,16 +183,7 @@ impl Running {
                 list(in_the_way)
             )
         });
-        let must_be_upgraded = self.others(context).into_iter().find(|&copy| {
-            let is_stuck = status.leader.is_none() && self.saved.is_upgraded();
-            is_stuck && self.is_of_earlier_release(copy) && self.is_ahead_of_this_release(context, copy)
-        });
         let (size, in_words) = if wanted.len() >= FOUR { (FOUR, "four") } else { (3, "three") };
-        let holds_up_growth = self
-            .others(context)
-            .into_iter()
-            .filter(|copy| wanted.contains(copy))
-            .find(|&copy| self.is_of_earlier_release(copy));
         Some(if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
@@ -221,12 +212,6 @@ impl Running {
             "no copy has the kernel's store, or two have different ones; restore one, or start a new incarnation".into()
         } else if self.receiving.is_open() {
             "this copy is receiving a checkpoint".into()
-        } else if let Some(copy) = must_be_upgraded {
-            format!(
-                "only a copy of an earlier release has the latest records, and it cannot lead; upgrade copy {copy}"
-            )
-        } else if let Some(copy) = holds_up_growth.filter(|_| size == FOUR) {
-            format!("a fourth copy is added only once all run this release; upgrade copy {copy}")
         } else if status.leader.is_none() && self.rejoin.forked_term == Some(self.store().last().term) {
             format!(
                 "a leader went back in time, and the copies that answer cannot tell which of its records were \

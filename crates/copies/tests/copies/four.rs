@@ -255,17 +255,11 @@ fn two_emptied_copies_are_refilled_once_both_of_the_others_answer() {
 }
 
 #[test]
-fn three_copies_become_four_once_all_are_upgraded_and_then_three_again() {
+fn three_copies_become_four_and_then_three_again() {
     let mut world = World::with_seed(4);
-    world.machine(3).is_older = true;
     world.run_ms(3000);
     let term = world.status(1).term;
     world.set_wanted(&[1, 2, 3, 4]);
-    world.start(4);
-    world.run_ms(3000);
-    assert!(world.status(1).alarm.unwrap().contains("upgrade copy 3"));
-    assert_eq!(world.status(4).last_index, 0);
-    world.machine(3).is_older = false;
     world.heal();
     assert_eq!((world.status(1).term, world.status(1).alarm), (term, None));
 

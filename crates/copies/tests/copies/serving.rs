@@ -130,17 +130,3 @@ fn a_clean_stop_is_noted_by_a_copy_whose_trouble_does_not_touch_its_log() {
         world.run_until("it rejoined", |world| world.status(1).role != Role::Rejoining);
     }
 }
-
-#[test]
-fn a_fourth_copy_of_0_5_is_sent_nothing_until_it_is_upgraded() {
-    let mut world = World::with_seed(9);
-    world.set_wanted(&[1, 2, 3, 4]);
-    world.machine(4).is_older = true;
-    world.start(4);
-    world.run_ms(5000);
-    assert_eq!(world.status(4).last_index, 0);
-    assert!(world.status(1).alarm.unwrap().contains("upgrade copy 4"));
-    world.kill(4);
-    world.machine(4).is_older = false;
-    world.heal();
-}

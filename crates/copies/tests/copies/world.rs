@@ -84,8 +84,6 @@ pub struct Machine {
     pub disk_hangs: bool,
     pub checkpoints_hang: bool,
     pub kernel_hangs: bool,
-    /// Its reports have no outlook that can be read, as those of 0.5.
-    pub is_older: bool,
     /// Added to each message that it sends or is sent.
     pub delay_us: u64,
     /// The chance in 1,000 that such a message is lost, and that TCP holds up all behind it while it is sent again.
@@ -145,13 +143,6 @@ fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
         value: &id.to_le_bytes().repeat(4 + padding_bytes / 8),
     });
     record.finish(number % 16 == 15)
-}
-
-fn without_outlook(message: Bytes) -> Bytes {
-    const REPORT: u8 = 1;
-    let ((.., kind), _) = postcard::take_from_bytes::<([u64; 7], Option<[u64; 2]>, u8)>(&message).unwrap();
-    // Its last byte, and the three that follow it.
-    if kind == REPORT { message.slice(..message.len() - 4) } else { message }
 }
 
 impl World {
@@ -219,7 +210,6 @@ impl World {
             disk_hangs: false,
             checkpoints_hang: false,
             kernel_hangs: false,
-            is_older: false,
             delay_us: 0,
             loss_per_mille: 0,
             bytes_per_ms: 0,
@@ -473,7 +463,6 @@ impl World {
         while let Some(output) = core.next_output() {
             match (output, &mut machine.kernel) {
                 (Output::Send { to, bytes }, kernel) => {
-                    let bytes = if machine.is_older { without_outlook(bytes) } else { bytes };
                     burst += bytes.len();
                     self.largest_burst = self.largest_burst.max(burst);
                     let delay_us =
