@@ -26,7 +26,7 @@ mod status;
 mod tickets;
 mod transfer;
 
-use vatkeep_store::Store;
+use vatkeep_store::{Age, Store};
 
 pub use crate::{
     core::{Core, Done, InHand, Job, Lane},
@@ -93,8 +93,8 @@ pub enum Output {
         tenure: u64,
         store: Store,
         copied: bool,
-        /// The log's last record was written no earlier, if this copy saw it come.
-        last_record_us: Option<u64>,
+        /// The age of the log's last record, and when it had that.
+        last_record: (Age, u64),
     },
     Written {
         ticket: u64,

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Entry, Position};
+use vatkeep_store::{Age, Entry, Position};
 
 use crate::{
     Trouble, encode,
@@ -37,7 +37,9 @@ pub(crate) struct Envelope {
 impl Envelope {
     pub fn encode(&self) -> Bytes {
         match &self.body {
-            Body::Report(report) if report.extras.is_some() => encode(&(self, report.outlook, report.extras)),
+            Body::Report(report) if report.extras.is_some() => {
+                encode(&(self, report.outlook, report.extras, report.past))
+            }
             Body::Report(report) => encode(&(self, report.outlook)),
             Body::Raft(RaftMessage { proof: proof @ Some(_), .. }) => encode(&(self, proof)),
             Body::Piece(Piece { content: Content::End { digest: digest @ 1.., .. }, .. }) => {
@@ -52,7 +54,9 @@ impl Envelope {
         match &mut envelope.body {
             Body::Report(report) => {
                 let (outlook, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-                (report.outlook, report.extras) = (outlook, postcard::from_bytes(rest).unwrap_or_default());
+                let (extras, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+                (report.outlook, report.extras) = (outlook, extras);
+                report.past = postcard::from_bytes(rest).unwrap_or_default();
             }
             Body::Raft(message) => message.proof = postcard::from_bytes(rest).unwrap_or_default(),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
@@ -163,6 +167,17 @@ pub(crate) struct Report {
     /// It follows that. A copy of 0.6 sends none.
     #[serde(skip)]
     pub extras: Option<Extras>,
+    /// It follows those. A copy of 0.7 sends none.
+    #[serde(skip)]
+    pub past: Option<Past>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Past {
+    /// Of the last record in the sender's log.
+    pub record_age: Age,
+    /// Of that whole log, if it is guarded against forks.
+    pub digest: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -31,6 +31,7 @@ use raft::{
 use serde::{Deserialize, Serialize};
 use vatkeep_store::{Error, Kind, Position, Result, Store};
 
+use self::freshness::Freshness;
 pub(crate) use self::lineage::Held;
 use crate::{
     Output,
@@ -128,7 +129,7 @@ pub(crate) struct Running {
     request: Option<handing_over::Request>,
     sparing: sparing::Sparing,
     standing_by: standing_by::StandingBy,
-    freshness: freshness::Freshness,
+    freshness: Freshness,
 }
 
 /// One of Raft's batches, which waits for a sync.
@@ -175,6 +176,7 @@ impl Running {
         let lineage = (!store.is_empty()).then(|| saved.lineage.unwrap_or_else(|| lineage::draw(context)));
         let history = History::read(&store, lineage.map(|lineage| lineage.founder))?;
         let ballot = Ballot { term: saved.term.max(store.last().term), ..saved };
+        let freshness = Freshness::unknown(store.last().index, context.now_us);
         let mut running = Self {
             node: new_node(store, ballot, &history, context),
             saved,
@@ -214,7 +216,7 @@ impl Running {
             request: None,
             sparing: Default::default(),
             standing_by: Default::default(),
-            freshness: freshness::Freshness::new(context),
+            freshness,
         };
         if running.has_joined() {
             running.stand_soon(context);
@@ -316,7 +318,6 @@ impl Running {
         self.receiving.tick(&store, term);
         context.refusal.review(context.tick, || store.free_disk_bytes());
         if self.leads() {
-            self.freshness.note_contact(context);
             let writing = self.sending.keys().copied().filter(|&copy| self.may_be_writing(context, copy));
             Vec::from_iter(writing).into_iter().for_each(|copy| self.node.count_as_active(copy));
             self.node.tick();
@@ -396,6 +397,8 @@ impl Running {
                 self.carry_pledges_to(entry.position);
             }
             self.history.note(&entry)?;
+            let is_own = self.leads() && entry.position.term == self.node.raft.term;
+            self.freshness.note(&entry, is_own, context.now_us);
             self.standing_by.bytes += entry.data.len() as u64;
             self.store().append(entry);
         }
@@ -424,6 +427,11 @@ impl Running {
                     continue;
                 }
                 MessageType::MsgHeartbeatResponse => false,
+                // The heir has the whole log now, so this report dates its last record.
+                MessageType::MsgTimeoutNow => {
+                    self.report_to(context, message.to);
+                    late
+                }
                 MessageType::MsgAppend if !self.note_append(context, &message) => continue,
                 // A copy that cannot lead must not be the one with the most recent log after a crash or a power cut.
                 MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
@@ -513,6 +521,7 @@ impl Running {
     fn reload(&mut self, context: &mut Context) -> Result<()> {
         let (store, ballot) = (self.store().clone(), self.ballot());
         self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder))?;
+        self.freshness = Freshness::unknown(store.last().index, context.now_us);
         self.node = new_node(store, ballot, &self.history, context);
         self.unsynced.clear();
         self.health.synced();

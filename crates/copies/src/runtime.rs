@@ -304,15 +304,14 @@ impl Shared {
                 Output::Notice(bytes) => self.post.notice(bytes),
                 Output::Errand(bytes) => self.post.errand(bytes),
                 Output::Incarnation(number) => (self.events)(Event::Incarnation(number)),
-                Output::Lead { tenure, store, copied, last_record_us } => {
+                Output::Lead { tenure, store, copied, last_record: (age, at_us) } => {
                     *self.last_status.lock() = (Instant::now(), core.status());
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
                     (self.events)(Event::Lead(Tenure {
                         store,
                         copied,
                         is_space_low: false,
-                        last_record: last_record_us
-                            .map(|us| self.began + std::time::Duration::from_micros(us)),
+                        last_record: Some((age, self.began + Duration::from_micros(at_us))),
                         log: Box::new(log),
                     }));
                 }
@@ -335,6 +334,8 @@ impl Shared {
         let mut inbox = self.inbox.lock();
         let (appends, chores) = (std::mem::take(&mut inbox.appends), std::mem::take(&mut inbox.chores));
         drop(inbox);
+        // A record must not be dated before it was made, or a later kernel would end its spans early.
+        core.set_time(self.now_us());
         for (tenure, records) in appends {
             if records.is_empty() {
                 core.barrier(tenure)

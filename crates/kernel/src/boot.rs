@@ -11,7 +11,7 @@ use vatkeep_wire::{
 use crate::{
     Boot, BootError, Kernel, Limits, MachineTime, Now, Start, Storage,
     clients::ClientPart,
-    clock::Clock,
+    clock::{Clock, UNMEASURED},
     commit::Log,
     graph::Graph,
     history::{History, Past},
@@ -41,7 +41,7 @@ pub struct Recovery {
     limits: Limits,
     boot: Boot,
     machine: Option<MachineTime>,
-    last_record_ms: Option<u64>,
+    last_record_ms: (u64, u64),
     secrets: Secrets,
     meta: Result<(Meta, Vec<u64>), BootError>,
 }
@@ -112,7 +112,7 @@ impl Recovery {
             limits,
             boot,
             machine: None,
-            last_record_ms: None,
+            last_record_ms: UNMEASURED,
             secrets,
             meta,
         }
@@ -124,10 +124,11 @@ impl Recovery {
         Self { machine, ..self }
     }
 
-    /// Says how long before `boot.now` the log's last record was written, at the most.
+    /// Says how long before `boot.now` the log's last record was written. `u64::MAX` is no bound.
     #[must_use]
-    pub fn last_record_within(self, span: Option<std::time::Duration>) -> Self {
-        Self { last_record_ms: span.map(|span| span.as_millis() as u64 + 1), ..self }
+    pub fn last_record_between(self, least_us: u64, most_us: u64) -> Self {
+        let most_ms = if most_us == u64::MAX { u64::MAX } else { most_us / 1000 + 1 };
+        Self { last_record_ms: (least_us / 1000, most_ms), ..self }
     }
 
     /// For the test kit, where the shipped vats of 0.6 must run to store what an upgrade then opens.
@@ -207,7 +208,7 @@ impl Recovery {
         let mut last_anchor = db.anchor.get(&0).copied().unwrap_or_default();
         // The store may have come from a clone of this machine, whose clock has the same name and another reading.
         last_anchor.machine.take_if(|_| boot.start != Start::Resume);
-        let last_record_ms = last_record_ms.filter(|_| boot.start == Start::Resume);
+        let last_record_ms = if boot.start == Start::Resume { last_record_ms } else { UNMEASURED };
         let (clock, anchor) = Clock::resume(boot.now, machine, last_record_ms, meta.uptime_ms, last_anchor);
         db.anchor.put(0, anchor);
 

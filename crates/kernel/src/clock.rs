@@ -3,7 +3,7 @@
 //! | Clock | Times | While the kernel is down |
 //! |---|---|---|
 //! | Wall | instants that programs state | runs on, and may jump |
-//! | Steady | programs' spans, and the ages of entries | runs on if the next boot can measure that; never jumps |
+//! | Steady | programs' spans, and the ages of entries | runs on as far as the next boot, or the copies, can measure that; never jumps |
 //! | Uptime | leases, idempotency keys and the default life of a promise | stands still |
 //!
 //! Neither of the last two ever runs faster than real time, so nothing that they time ends early. The steady clock keeps a
@@ -24,6 +24,11 @@ pub struct MachineTime {
 
 /// The wall clock and the machine's agree if they differ by no more.
 const AGREEMENT_MS: u64 = 1000;
+/// A downtime that is known this closely counts as measured. What is missed is the trip of one message between copies,
+/// and every decision already waits for such a trip to be committed.
+const CLOSE_MS: u64 = 250;
+/// The least and the most of a downtime of which nothing is known.
+pub(crate) const UNMEASURED: (u64, u64) = (0, u64::MAX);
 /// No boot is quicker. It keeps the moments before a gap apart from those after, though both are rounded up.
 const LEAST_GAP_MS: u64 = 2;
 
@@ -72,16 +77,15 @@ impl Clock {
     pub fn resume(
         now: Now,
         machine: Option<MachineTime>,
-        last_record_ms: Option<u64>,
+        last_record_ms: (u64, u64),
         uptime_ms: u64,
         last: Anchor,
     ) -> (Self, Anchor) {
         let saved = Moment(uptime_ms + last.downtime_ms);
-        let (mut least_ms, most_ms) =
-            measure(now, machine, saved, &last).unwrap_or((0, last_record_ms.unwrap_or(u64::MAX)));
+        let (mut least_ms, most_ms) = measure(now, machine, saved, &last).unwrap_or(last_record_ms);
         let mut gaps = last.gaps;
         let has_run = saved.0 > 0 || last.wall_lead_ms.is_some();
-        if most_ms > least_ms && has_run {
+        if most_ms.saturating_sub(least_ms) > CLOSE_MS && has_run {
             least_ms = least_ms.max(LEAST_GAP_MS);
             gaps.push(Moment(saved.0 + least_ms), most_ms.saturating_sub(least_ms));
         }
@@ -164,6 +168,15 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_downtime_counts_for_its_least_and_is_in_doubt_only_if_it_is_not_closely_known() {
+        for (most_ms, uncounted_ms) in [(7040, 0), (7600, 600)] {
+            let (clock, _) = Clock::resume(Now::default(), None, (7000, most_ms), 100, Anchor::default());
+            assert_eq!((clock.moment(), clock.uptime_ms()), (Moment(7100), 100));
+            assert_eq!(clock.uncounted_ms(Moment(100)), uncounted_ms);
+        }
+    }
 
     #[test]
     fn a_span_that_begins_within_a_millisecond_lasts_its_whole_length() {

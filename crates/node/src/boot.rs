@@ -13,7 +13,7 @@ use vatkeep_abi::{CodeId, Delivery, End, Host, Progress, SlowWork, Vm};
 use vatkeep_engine::{Engine, Options};
 use vatkeep_kernel::{Boot, BootError, Kernel, MachineTime, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
-use vatkeep_store::{Reader, Store};
+use vatkeep_store::{Age, Reader, Store};
 use vatkeep_wire::Incarnation;
 
 pub(crate) use self::standby::Standby;
@@ -134,7 +134,7 @@ pub(crate) fn boot(
     is_copied: bool,
     copies: Option<vatkeep_copies::Status>,
     mut standby: Option<Standby>,
-    last_record: Option<Instant>,
+    last_record: Option<(Age, Instant)>,
 ) -> Result<Booted> {
     let began = Instant::now();
     let (config, dir) = (&shared.config, &shared.dir);
@@ -171,11 +171,14 @@ pub(crate) fn boot(
             Some(replayed) => replayed,
             None => replay(config, Runner::new(shared, has_copies), store, key)?,
         };
+        let age =
+            || last_record.map_or(Age::UNKNOWN, |(age, at)| age.after_us(at.elapsed().as_micros() as u64));
+        let (least_us, now, most_us) = (age().least_us, shared.now(), age().most_us);
         Ok((
             recovery
-                .at(shared.now(), start)
+                .at(now, start)
                 .on_machine(machine_time(config.copies.as_ref().map(|it| it.this), &last_move))
-                .last_record_within(last_record.map(|at| at.elapsed()))
+                .last_record_between(least_us, most_us)
                 .boot(&roster)?,
             reader,
         ))

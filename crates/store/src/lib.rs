@@ -10,6 +10,7 @@
 //! | `state` | which disk the store was last used on, a copy's term and vote, and how far the log has been synced (`reach`) |
 //! | `reserve` | space that is given up when the disk fills |
 
+mod age;
 mod backup;
 mod disk;
 mod fetch;
@@ -31,6 +32,7 @@ use std::{
     io,
 };
 
+pub use age::Age;
 pub use disk::{Disk, File, Identity, PacedFile, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
 pub use pace::Turns;

@@ -48,8 +48,8 @@ pub struct Tenure {
     pub copied: bool,
     /// Until an [`Event::SpaceLow`] says otherwise.
     pub is_space_low: bool,
-    /// The log's last record was written no earlier, if this process saw it come.
-    pub last_record: Option<Instant>,
+    /// The age of the log's last record, if copies have dated it, and when it had that.
+    pub last_record: Option<(crate::Age, Instant)>,
     pub log: Box<dyn Append>,
 }
 

@@ -43,6 +43,7 @@ fn report(trouble: Trouble) -> Body {
         },
         outlook: None,
         extras: None,
+        past: None,
     }))
 }
 

@@ -1,77 +1,92 @@
-//! How long ago the log's last record can have been written, which a new leader's kernel cannot tell from the log.
+//! When the log's last record was written, which a new leader's kernel cannot tell from the log.
 //!
-//! A record is no older than a message that its leader sent before committing it. But a pause or a stalled link
-//! delivers old messages, so a silence is held against all that follows, until the leader has been heard for a while.
+//! No two clocks are compared. A report was sent after the reading of this copy's own clock that it echoes, and before
+//! it came, however long a pause or a cut held it up. So:
+//!
+//! - A record was written before it came, and after any report of its leader's whose log ended short of it.
+//! - Each report gives the age of its sender's last record, which serves any copy that has the same one. A leader knows
+//!   that age exactly, and reports just before it hands over, so its heir knows it to within a round trip.
 
-use raft::eraftpb::{EntryType, Message, MessageType};
-use vatkeep_store::Position;
+use std::collections::VecDeque;
 
-use super::{HEARTBEAT_TICKS, Running};
-use crate::core::Context;
+use vatkeep_store::{Age, Entry, Kind, Position};
 
-/// A leader is heard more often than this. So much delay goes unnoticed, and is always allowed for.
-const USUAL_SILENCE_TICKS: u64 = 2 * HEARTBEAT_TICKS as u64;
-/// A silence is forgotten this many times faster than time passes.
-const FORGETTING: u64 = 4;
+use super::Running;
+use crate::{
+    core::Context,
+    message::{Past, Report},
+    rejoin::recency,
+};
+
+/// For a copy that is so many reports behind, the last takes the place of the one before.
+const MOST_MARKS: usize = 64;
 
 pub(super) struct Freshness {
-    heard_us: u64,
-    /// The last message was sent no earlier.
-    sent_us: u64,
-    /// What a leader had committed, and when at the earliest.
-    committed: Option<(Position, u64)>,
-    /// A record, and when it was written at the earliest.
-    written: Option<(Position, u64)>,
-}
-
-/// The last entry of an append, if it is a record of the sender's own term.
-pub(super) fn new_record(message: &Message) -> Option<Position> {
-    let last = message.entries.last()?;
-    let is_record = last.entry_type == EntryType::EntryNormal && !last.data.is_empty();
-    (is_record && last.term == message.term).then_some(Position { index: last.index, term: last.term })
+    /// No later entry of this log is a record.
+    record_index: u64,
+    /// The age of the last record, and when it had that.
+    known: (Age, u64),
+    /// Where a leader's log ended, and a time before it wrote any more. The oldest is first.
+    marks: VecDeque<(Position, u64)>,
 }
 
 impl Freshness {
-    pub fn new(context: &Context) -> Self {
-        Self { heard_us: context.now_us, sent_us: context.now_us, committed: None, written: None }
+    /// For a log that ends at this index, and of whose records nothing is known.
+    pub fn unknown(record_index: u64, now_us: u64) -> Self {
+        Self { record_index, known: (Age::UNKNOWN, now_us), marks: VecDeque::new() }
     }
 
-    pub fn hear(&mut self, context: &Context, kind: MessageType) {
-        if matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
-            self.note_contact(context);
+    pub fn age(&self, now_us: u64) -> Age {
+        let (age, then_us) = self.known;
+        age.after_us(now_us.saturating_sub(then_us))
+    }
+
+    /// Call for each entry that is appended. `is_own` says that this copy's kernel has just written it.
+    pub fn note(&mut self, entry: &Entry, is_own: bool, now_us: u64) {
+        let position = entry.position;
+        if entry.kind == Kind::Record && !entry.data.is_empty() {
+            let earliest_us = if is_own { Some(now_us) } else { self.written_after_us(position) };
+            let most_us = earliest_us.map_or(u64::MAX, |us| now_us.saturating_sub(us));
+            (self.record_index, self.known) = (position.index, (Age { least_us: 0, most_us }, now_us));
+        } else if position.index <= self.record_index {
+            (self.record_index, self.known) = (position.index - 1, (Age::UNKNOWN, now_us));
         }
     }
 
-    /// With a leader, which may be this copy.
-    pub fn note_contact(&mut self, context: &Context) {
-        let before_us = std::mem::replace(&mut self.heard_us, context.now_us);
-        let silence_us = context.now_us.saturating_sub(before_us);
-        if silence_us <= USUAL_SILENCE_TICKS * context.config.tick_us {
-            self.sent_us = context.now_us.min(self.sent_us + FORGETTING * silence_us);
+    fn written_after_us(&mut self, record: Position) -> Option<u64> {
+        let before = self.marks.partition_point(|(end, _)| recency(*end) < recency(record));
+        self.marks.drain(..before.checked_sub(1)?);
+        let (end, us) = self.marks[0];
+        (end.term == record.term).then_some(us)
+    }
+
+    fn mark(&mut self, end: Position, us: u64) {
+        let is_full = self.marks.len() >= MOST_MARKS;
+        match self.marks.back_mut() {
+            Some(last) if recency(end) < recency(last.0) => {}
+            Some(last) if end == last.0 => last.1 = last.1.max(us),
+            Some(last) if is_full => *last = (end, us),
+            _ => self.marks.push_back((end, us)),
         }
     }
 }
 
 impl Running {
-    /// After Raft has had the append that ended in `record`, and that said that `commit` was committed.
-    pub(super) fn date_record(&mut self, record: Position, commit: u64) {
-        if !self.node.raft.raft_log.match_term(record.index, record.term) {
-            return;
+    /// For a report from a copy of this lineage.
+    pub(super) fn date_by(&mut self, context: &Context, report: &Report) {
+        let Some(sent_after_us) = report.vitals.echo_us else { return };
+        let last = report.last;
+        if report.vitals.leads {
+            self.freshness.mark(Position { index: last.index, term: report.term }, sent_after_us);
         }
-        let freshness = &mut self.freshness;
-        let latest = (Position { index: commit, term: record.term }, freshness.sent_us);
-        let is_before = |(it, _): &(Position, u64)| it.term == record.term && it.index < record.index;
-        let before = [Some(latest), freshness.committed].into_iter().flatten().find(is_before);
-        if before.is_some() || freshness.committed.is_none_or(|(it, _)| it.term != record.term) {
-            freshness.committed = Some(latest);
+        let Some(Past { record_age, digest }) = report.past else { return };
+        let has_same_record = last.index >= self.freshness.record_index
+            && self.node.raft.raft_log.match_term(last.index, last.term)
+            && digest.is_none_or(|digest| self.store().digest_at(last.index) == Some(digest));
+        let on_the_way_us = context.now_us.saturating_sub(sent_after_us);
+        let age = Age { most_us: record_age.most_us.saturating_add(on_the_way_us), ..record_age };
+        if has_same_record && age.doubt_us() < self.freshness.age(context.now_us).doubt_us() {
+            self.freshness.known = (age, context.now_us);
         }
-        freshness.written = before.map(|(_, us)| (record, us)).or(freshness.written);
-    }
-
-    /// The last record in this copy's log was written no earlier.
-    pub(super) fn last_record_us(&self, context: &Context) -> Option<u64> {
-        let ((record, us), log) = (self.freshness.written?, &self.node.raft.raft_log);
-        let is_kept = record.index < log.first_index() || log.match_term(record.index, record.term);
-        is_kept.then(|| us.saturating_sub(USUAL_SILENCE_TICKS * context.config.tick_us))
     }
 }

@@ -141,13 +141,8 @@ impl Running {
         };
         // Screening an append may change the log, so that comes last.
         if allowed && (!is_append || self.screen(context, &mut message, proof)) {
-            self.freshness.hear(context, message.msg_type);
-            let (record, commit) = (super::freshness::new_record(&message), message.commit);
             // The only error is an answer from a copy that is no longer a member.
             let _ = self.node.step(message);
-            if let Some(record) = record {
-                self.date_record(record, commit);
-            }
         }
     }
 
@@ -171,6 +166,9 @@ impl Running {
         }
         if from == self.node.raft.leader_id && lineage == self.lineage {
             self.store().keep_log_from(report.keep_from);
+        }
+        if lineage == self.lineage {
+            self.date_by(context, &report);
         }
         if self.lineage.is_none_or(|ours| lineage == Some(ours)) {
             self.hear_of_boot(context, &report);

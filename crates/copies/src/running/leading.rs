@@ -122,8 +122,11 @@ impl Running {
             context.note(format!("leading in term {term}"));
             self.tickets = Some(Tickets::new(context.tenures, term));
             let (store, tenure) = (self.store().clone(), context.tenures);
-            let (copied, last_record_us) = (self.is_backup(context), self.last_record_us(context));
-            context.outputs.push_back(Output::Lead { tenure, copied, store, last_record_us });
+            let copied = self.is_backup(context);
+            let last_record = (self.freshness.age(context.now_us), context.now_us);
+            context.outputs.push_back(Output::Lead { tenure, copied, store, last_record });
+            // The others date the tenure's first records by this.
+            self.report_to_all(context);
             self.tell_of_space(context);
         }
         let committed = self.node.raft.raft_log.committed;

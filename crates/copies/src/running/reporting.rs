@@ -9,7 +9,7 @@ use crate::{
     link::Link,
     measures::LAG_TICKS,
     members::{FOUR, quorum},
-    message::{Body, Extras, Outlook, Report, Standing, Vitals},
+    message::{Body, Extras, Outlook, Past, Report, Standing, Vitals},
     rejoin::Phase,
 };
 
@@ -81,6 +81,10 @@ impl Running {
                 has_four_voters: self.history.has_four_voters(),
             }),
             extras: Some(Extras { has_archive: context.config.has_archive, has_joined: self.has_joined() }),
+            past: Some(Past {
+                record_age: self.freshness.age(context.now_us),
+                digest: self.history.guarded_since().and(store.digest_at(store.last().index)),
+            }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
     }

@@ -1,4 +1,5 @@
 mod backing_up;
+mod dating;
 mod four;
 mod health;
 mod histories;

@@ -137,7 +137,7 @@ fn a_false_alarm_is_not_repeated_and_patience_shrinks_again_once_the_stalls_end(
 }
 
 #[test]
-fn no_history_of_stalls_makes_a_failover_under_traffic_take_450_ms() {
+fn no_history_of_stalls_makes_a_failover_under_traffic_take_400_ms() {
     for (seed, stall_ms) in (0..20).zip([120, 200, 300, 440, 520].repeat(4)) {
         let mut world = World::with_seed(seed);
         for round in 0..5 {
@@ -146,8 +146,10 @@ fn no_history_of_stalls_makes_a_failover_under_traffic_take_450_ms() {
         }
         world.run_ms(1000 + seed * 2);
         world.power_off(world.leader());
+        // Otherwise the new leader waits a random time before it writes.
+        world.is_busy = true;
         let ms = world.confirm_more();
-        assert!(ms < 450, "{ms} ms after stalls of {stall_ms}");
+        assert!(ms < 400, "{ms} ms after stalls of {stall_ms}");
     }
 }
 
@@ -400,36 +402,4 @@ fn a_connection_is_replaced_if_either_end_hears_nothing_and_not_otherwise() {
     world.cuts.push((2, 3));
     world.run_ms(3000);
     assert_eq!(world.redials, [(2, 3), (3, 2)].into());
-}
-
-#[test]
-fn a_new_leader_is_told_how_old_the_last_record_can_be() {
-    for (seed, paused_ms) in (0..10).flat_map(|seed| [(seed, 0), (seed, 20_000)]) {
-        let mut world = World::with_seed(seed);
-        world.run_ms(3000);
-        let (leader, followers) = (world.leader(), world.followers());
-        followers.into_iter().for_each(|copy| world.machine(copy).paused = paused_ms > 0);
-        world.run_ms(100);
-        world.power_off(leader);
-        let stopped_us = world.now_us;
-        world.run_ms(paused_ms);
-        followers.into_iter().for_each(|copy| world.machine(copy).paused = false);
-        world.run_until("another led", |world| ![0, leader].contains(&world.leader()));
-        let told_us = world.told_last_record_us.unwrap();
-        assert!((stopped_us - 600_000..stopped_us).contains(&told_us), "{told_us} against {stopped_us}");
-    }
-}
-
-#[test]
-fn a_copy_that_leads_again_does_not_take_its_own_tenure_for_a_silence() {
-    let mut world = World::with_seed(1);
-    world.run_ms(30_000);
-    let first = world.leader();
-    for next in [world.followers()[0], first] {
-        world.run_ms(3000);
-        world.core(world.leader()).hand_over(Some(next)).unwrap();
-        world.run_until("it led", |world| world.leader() == next);
-    }
-    let age_us = world.now_us - world.told_last_record_us.unwrap();
-    assert!(age_us < 1_000_000, "{age_us} us");
 }

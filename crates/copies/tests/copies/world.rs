@@ -1,7 +1,8 @@
 //! Copies on simulated disks and a simulated network, each running a toy kernel that numbers its records.
 //!
 //! Whenever a ticket becomes durable, the world checks that the kernel's history up to it agrees with all that any
-//! leader has confirmed, and includes all that was confirmed before the ticket was issued.
+//! leader has confirmed, and includes all that was confirmed before the ticket was issued. It also checks what each new
+//! kernel is told of the age of its last record.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -11,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use fastrand::Rng;
 use vatkeep_copies::{Config, Core, Job, Lane, Output, Role, Status};
-use vatkeep_store::{Error, Options, Reader, Result, SimDisk, Store};
+use vatkeep_store::{Age, Error, Options, Reader, Result, SimDisk, Store};
 use vatkeep_wire::record::{self, Change};
 
 const STEP_US: u64 = 2000;
@@ -50,8 +51,10 @@ pub struct World {
     pub upkeep_us: u64,
     /// For each tenure, whether its kernel was told that the store is a copy.
     pub told_copied: Vec<bool>,
-    /// What the last kernel was told of when its log's last record was written.
-    pub told_last_record_us: Option<u64>,
+    /// What the last kernel was told of the age of its log's last record.
+    pub told_age: Age,
+    /// When each record was written, by its number and ID.
+    written_us: BTreeMap<(usize, u64), u64>,
     /// Times that a kernel was told to refuse work.
     pub told_space_low: u64,
     /// Times that a kernel was told that its log is free.
@@ -170,7 +173,8 @@ impl World {
             leading_delay_us: 0,
             upkeep_us: u64::MAX / 4,
             told_copied: Vec::new(),
-            told_last_record_us: None,
+            told_age: Age::UNKNOWN,
+            written_us: BTreeMap::new(),
             told_space_low: 0,
             told_written: 0,
             notices: Vec::new(),
@@ -431,6 +435,7 @@ impl World {
             let ticket = if self.writing && (self.is_busy || self.rng.u8(..3) > 0) {
                 let id = if self.is_repetitive { 0 } else { self.rng.u64(..) };
                 kernel.history.push(id);
+                self.written_us.extend((!self.is_repetitive).then_some(((length, id), self.now_us)));
                 core.append(kernel.tenure, padded(kernel.history.len() - 1, id, self.padding_bytes))
             } else {
                 core.barrier(kernel.tenure)
@@ -469,8 +474,8 @@ impl World {
                         machine.delay_us + if kernel.is_some() { self.leading_delay_us } else { 0 };
                     self.send(copy, to, bytes, (delay_us, machine.loss_per_mille))
                 }
-                (Output::Lead { tenure, store, copied, last_record_us }, kernel) => {
-                    self.told_last_record_us = last_record_us;
+                (Output::Lead { tenure, store, copied, last_record: (age, at_us) }, kernel) => {
+                    self.told_age = age.after_us(self.now_us - at_us);
                     self.told_copied.push(copied);
                     // It may have been deposed again within this step.
                     if let Status { role: Role::Leader, term, .. } = core.status() {
@@ -481,6 +486,7 @@ impl World {
                         );
                     }
                     *kernel = Kernel::boot(tenure, &store).map_err(|error| core.fail(tenure, error)).ok();
+                    kernel.iter().for_each(|kernel| self.check_age(kernel));
                 }
                 (Output::Durable { ticket }, Some(kernel)) => self.check(kernel, ticket),
                 (Output::Checkpointed, Some(kernel)) => _ = kernel.reader.advance(),
@@ -498,6 +504,17 @@ impl World {
                 (Output::SpaceLow(true), _) => self.told_space_low += 1,
                 _ => {}
             }
+        }
+    }
+
+    fn check_age(&self, kernel: &Kernel) {
+        let last = kernel.history.iter().copied().enumerate().next_back();
+        if let Some(written_us) = last.and_then(|last| self.written_us.get(&last)) {
+            let (age_us, told) = (self.now_us - written_us, self.told_age);
+            assert!(
+                (told.least_us..=told.most_us).contains(&age_us),
+                "a record {age_us} us old is called {told:?}"
+            );
         }
     }
 
