@@ -1,8 +1,9 @@
-//! What lets four copies outlast one that silently goes back to an earlier state, its memory included.
+//! What lets copies outlast one that silently goes back to an earlier state, its memory included.
 //!
-//! Any two quorums of three share two copies, and one of those has not gone back. That is enough for a follower. But a
+//! Any two quorums of two voters, or of four, share two copies, and one of those has not gone back. Those of three share
+//! one, so there the third must not be behind. That is enough for a follower. But a
 //! leader that goes back **forks** its term: it writes other entries with the same indexes and term, which Raft takes
-//! for the same entries. So once a kernel has had four copies, each of Raft's messages carries a [`Proof`], and:
+//! for the same entries. So each of Raft's messages carries a [`Proof`], and:
 //!
 //! 1. Entries match only if the digests of the logs up to them do.
 //! 2. A follower gives up no entry for the leader that wrote it.

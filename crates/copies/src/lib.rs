@@ -6,7 +6,7 @@
 //!
 //! Raft assumes that a disk never forgets. Two additions drop that assumption for one copy at a time: `link` voids
 //! all that a copy said before it restarted, and `rejoin` keeps it from acting on what it may have forgotten.
-//! With four copies, `forks` drops it for memory too.
+//! `forks` drops it for memory too.
 
 mod core;
 mod forks;

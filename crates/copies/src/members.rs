@@ -17,7 +17,7 @@ pub(crate) struct Members {
     pub learners: BTreeSet<u64>,
     /// This entry repeats the one before.
     pub repeat: bool,
-    /// There from the first time that four copies are wanted, for good. See [`crate::forks`].
+    /// There for good, from the first change that this release makes. See [`crate::forks`].
     pub guard: Option<Guard>,
 }
 

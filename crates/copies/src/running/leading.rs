@@ -15,7 +15,7 @@ use crate::{
     internals::Internals,
     link::Link,
     measures::{LAG_TICKS, Times},
-    members::{FOUR, Guard, Members},
+    members::{Guard, Members},
     message::{Body, Question, TransferId},
     raft_log::from_raft,
     tickets::Tickets,
@@ -382,10 +382,11 @@ impl Running {
         // A new leader may not have had time to hear from a copy that is alive.
         let reachable = |copy| reachable(copy) || context.tick < KEEP_LOG_TICKS / 4;
         let current = &self.history.current;
-        let begins_guard = current.guard.is_none() && current.repeat && config.wanted.len() >= FOUR;
-        if let Some(next) = current
-            .next(config.this, &config.wanted, reachable, |copy| self.is_within(LAG_TICKS, context, copy))
-        {
+        let begins_guard = current.guard.is_none() && current.repeat;
+        let ready = |copy| self.is_within(LAG_TICKS, context, copy);
+        let change = current.next(config.this, &config.wanted, reachable, ready);
+        let only_guard = || begins_guard.then(|| Members { repeat: false, ..current.clone() });
+        if let Some(next) = change.or_else(only_guard) {
             let last = raft.raft_log.last_index();
             let since = current.guard.map(|guard| guard.since).or(begins_guard.then_some(last + 1));
             let next = Members { guard: since.map(|since| Guard { since, digest: self.digest() }), ..next };

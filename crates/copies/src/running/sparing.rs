@@ -64,7 +64,6 @@ impl Running {
             && !is_overdue
             && log.persisted >= log.committed
             && raft.lead_transferee.is_none()
-            && self.history.guarded_since().is_none()
             && self.history.current.voters.len() <= 3
             && is_ready(copy)
             && is_ready(quickest)
@@ -92,7 +91,9 @@ impl Running {
     }
 
     fn send_saved(&mut self, context: &mut Context) {
-        if let Some(saved) = self.sparing.saved.take() {
+        // Its proof is made now, from a log that only its own leader is sure to have kept.
+        let term = self.node.raft.term;
+        if let Some(saved) = self.sparing.saved.take().filter(|saved| saved.message.term == term) {
             let (to, bytes) = self.seal_raft(context, saved.message);
             context.outputs.push_back(Output::Send { to, bytes });
         }

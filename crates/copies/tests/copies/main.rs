@@ -7,6 +7,7 @@ mod operating;
 mod random;
 mod rejoining;
 mod repairing;
+mod resuming;
 mod serving;
 mod sites;
 mod slow_disks;

@@ -415,17 +415,3 @@ fn a_copy_behind_a_slow_link_is_sent_long_records_about_once_from_the_log_or_a_c
         assert!(world.machine(slow).bytes_sent_to < 500_000, "{}", world.machine(slow).bytes_sent_to);
     }
 }
-
-#[test]
-#[should_panic(expected = "a stale or forgetful leader answered")]
-fn known_issue_a_copy_that_is_resumed_from_a_snapshot_of_its_memory_helps_to_lose_a_record() {
-    let (mut world, snapshot) = (World::with_seed(1), World::with_seed(1));
-    let (leader, [resumed, lagging]) = (world.leader(), world.followers());
-    world.isolate(lagging);
-    world.run_ms(300);
-    world.power_off(leader);
-    world.resume(resumed, snapshot);
-    world.cuts.clear();
-    world.run_ms(10_000);
-    world.heal();
-}

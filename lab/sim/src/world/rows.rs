@@ -46,7 +46,7 @@ pub fn add_position(record: &mut Vec<u8>, position: u64) {
     record.extend(&writer.finish(false)[1..]);
 }
 
-/// Four copies add a row to each record, with eight bytes for its value.
+/// Copies add a row to each record, with eight bytes for its value.
 fn unstamped(record: &[u8]) -> &[u8] {
     let mut stamp = vec![];
     let value = record.last_chunk().expect("every record is numbered");

@@ -1,0 +1,98 @@
+//! One of two or three copies goes back with its memory, as from a snapshot of its machine.
+
+use std::sync::Arc;
+
+use vatkeep_store::{Entry, Kind, Options, Position, Store};
+
+use crate::{random::each_seed, world::World};
+
+/// `make` gives the same world each time.
+fn resume_one(make: impl Fn() -> World, is_leader: bool, seed: u64) {
+    let mut world = make();
+    let (leader, copies) = (world.leader(), world.wanted.len() as u64);
+    let resumed = if is_leader { leader } else { leader % copies + 1 };
+    world.is_busy = true;
+    world.run_ms(10 + 4 * (seed % 25));
+    world.confirm_more();
+    world.resume(resumed, make());
+    if seed.is_multiple_of(2) {
+        world.isolate(resumed);
+        world.run_ms(seed % 7 * 10);
+        world.cuts.clear();
+    }
+    world.run_ms(300);
+    world.is_busy = false;
+    world.heal();
+    for copy in 1..=copies {
+        world.power_off(copy);
+        world.heal();
+    }
+}
+
+fn after_2_s(copies: u64, seed: u64) -> World {
+    let mut world = World::of(copies, seed);
+    world.is_busy = seed % 4 < 2;
+    world.run_ms(2000);
+    world
+}
+
+#[test]
+fn a_resumed_leader_of_two_or_three_answers_nothing_from_its_old_state() {
+    each_seed(100, |seed| {
+        [2, 3].into_iter().for_each(|copies| resume_one(|| after_2_s(copies, seed), true, seed))
+    });
+}
+
+#[test]
+fn a_resumed_follower_of_two_or_three_loses_nothing() {
+    each_seed(50, |seed| {
+        [2, 3].into_iter().for_each(|copies| resume_one(|| after_2_s(copies, seed), false, seed))
+    });
+}
+
+/// Three stores as 0.7 left them: their log names three voters, and has no guard.
+fn upgraded(seed: u64) -> World {
+    let mut world = World::empty(seed, &[1, 2, 3]);
+    for copy in 1..=3 {
+        let store = Store::open(Arc::new(world.machine(copy).disk.clone()), Options::tiny()).unwrap();
+        for index in 1..=2 {
+            let data = vec![3, 1, 2, 3, 0, 1, 0].into();
+            store.append(Entry { position: Position { index, term: 1 }, kind: Kind::Members, data });
+        }
+        store.sync().unwrap();
+        store.save_ballot(vec![1, 1, 7, 1, 1, 2, 0, 0, 1].into()).unwrap();
+    }
+    world.heal();
+    world.run_ms(500);
+    world
+}
+
+#[test]
+fn copies_from_0_7_are_guarded_though_their_members_never_change() {
+    each_seed(10, |seed| {
+        let mut world = upgraded(seed);
+        let (leader, store) = (world.leader(), world.store(world.leader()).clone());
+        let members =
+            store.later_members().unwrap().pop().map_or(store.snapshot().members(), |entry| entry.data);
+        assert!(members.len() > 7, "copy {leader} has no guard");
+        world.confirm_more();
+        resume_one(|| upgraded(seed), true, seed);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a stale or forgetful leader answered")]
+fn known_issue_a_copy_that_is_resumed_from_a_snapshot_of_its_memory_helps_to_lose_a_record() {
+    let make = || after_2_s(3, 2);
+    let mut world = make();
+    let (leader, [resumed, lagging]) = (world.leader(), world.followers());
+    world.isolate(lagging);
+    world.run_ms(300);
+    world.power_off(leader);
+    // Or the leader's last messages would tell the resumed copy what it has forgotten.
+    world.run_ms(20);
+    world.resume(resumed, make());
+    world.cuts.clear();
+    world.run_ms(10_000);
+    world.heal();
+}
