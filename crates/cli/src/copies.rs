@@ -1,4 +1,4 @@
-//! `copies`: going from one copy to three or four, replacing a copy and passing the lead, all while the kernel runs.
+//! `copies`: going from one copy to two, three or four, replacing a copy and passing the lead, all while the kernel runs.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -28,10 +28,10 @@ pub enum CopiesVerb {
         #[arg(long)]
         wait: bool,
     },
-    /// Say which three or four copies there should be. Run it at every copy that stays
+    /// Say which two, three or four copies there should be. Run it at every copy that stays
     Set {
         /// A copy that stays as it is, or where a new or moved one takes peers. It also takes the next two ports
-        #[arg(value_name = "NUMBER[=HOST:PORT]", num_args = 3..=4, required = true)]
+        #[arg(value_name = "NUMBER[=HOST:PORT]", num_args = 2..=4, required = true)]
         copies: Vec<Wanted>,
     },
     /// Make the directory of a copy that `copies set` named, to be moved to its machine. It holds the private key
@@ -72,17 +72,15 @@ impl CopiesVerb {
             Self::HandOver { number } => hand_over(operator, number).await,
             Self::ForceJoin(consent) => {
                 let CopiesInfo { this, role, waiting_for, copies, .. } = info(operator).await?;
-                if role == CopyRole::Leader && copies.iter().filter(|copy| copy.voter).count() == 1 {
-                    consent.ask(format_args!(
-                        "Until the other copies are filled, whatever the kernel confirms is lost with copy {this}'s disk."
-                    ))?;
-                } else {
-                    ensure!(role == CopyRole::Rejoining, "copy {this} is not waiting to rejoin");
-                    consent.ask(format_args!(
-                        "Copy {this} has not heard from {waiting_for:?}, so it cannot tell whether its own disk is up to date.\n\
-                         If that disk was emptied, restored or rolled back, going on can lose work that was confirmed."
-                    ))?;
-                }
+                ensure!(role == CopyRole::Rejoining, "copy {this} is not waiting to rejoin");
+                ensure!(
+                    copies.len() > 2 || waiting_for.is_empty(),
+                    "a pair serves only with both copies; start the other, with an empty store if its own is lost"
+                );
+                consent.ask(format_args!(
+                    "Copy {this} has not heard from {waiting_for:?}, so it cannot tell whether its own disk is up to date.\n\
+                     If that disk was emptied, restored or rolled back, going on can lose work that was confirmed."
+                ))?;
                 operator.admin.node(NodeCommand::JoinWithoutTheOthers).await?;
                 operator.output.done(format_args!("Copy {this} goes on with the copies that answer."))
             }
@@ -163,7 +161,7 @@ pub fn role(info: &CopiesInfo) -> String {
 
 /// A copy that is being replaced counts until it has been removed.
 fn size(info: &CopiesInfo) -> usize {
-    info.copies.len().max(3)
+    info.copies.len().max(2)
 }
 
 fn sound(info: &CopiesInfo) -> usize {

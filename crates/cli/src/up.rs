@@ -23,7 +23,7 @@ pub struct Up {
     /// Default: as many as are there, or else 3, and with --example 4
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
     kernels: Option<u16>,
-    /// Copies of each kernel: 1, 3 or 4
+    /// Copies of each kernel: 1 to 4
     #[arg(long, default_value_t = 1, value_name = "N")]
     copies: usize,
     /// Deploy an escrow on k0, ledgers on k1 and k2 and their directory on k3, and write their URLs to DIRECTORY/example.env

@@ -66,6 +66,10 @@ pub(crate) struct Context {
     pub has_certificate_expired: bool,
     /// A leader has said which incarnation runs. From then on this process heeds and passes on no request to end one.
     pub is_incarnation_settled: bool,
+    /// This process began as the kernel's only copy.
+    pub was_alone: bool,
+    /// This copy, or one that it has joined, has been up ever since a kernel [mustered](Core::note_mustered).
+    pub has_stayed_up: bool,
     pub unfit_until_tick: u64,
     /// What this copy had promised when its store failed, until it promises more.
     pub pledge: Option<Pledge>,
@@ -191,6 +195,8 @@ impl Core {
     /// `seed` must differ at each start.
     pub fn new(disk: Arc<dyn Disk>, options: Options, config: Config, seed: u64, now_us: u64) -> Self {
         let context = Context {
+            was_alone: config.trusted,
+            has_stayed_up: false,
             config,
             rng: Rng::with_seed(seed),
             outputs: VecDeque::new(),
@@ -543,6 +549,14 @@ impl Core {
     pub fn set_incarnation(&mut self, tenure: u64, incarnation: u64) {
         self.step(|running, context| {
             running.set_incarnation(context, tenure, incarnation);
+            Ok(())
+        });
+    }
+
+    /// The tenure's kernel has found no member that knows of a later history. See [`Status::has_stayed_up`].
+    pub fn note_mustered(&mut self, tenure: u64) {
+        self.step(|running, context| {
+            running.note_mustered(context, tenure);
             Ok(())
         });
     }

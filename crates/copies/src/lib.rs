@@ -1,4 +1,4 @@
-//! Three or four copies of a kernel's log, on the `raft` crate. This is a layer under the output gate: the copy that leads
+//! Two to four copies of a kernel's log, on the `raft` crate. This is a layer under the output gate: the copy that leads
 //! runs the kernel, and a ticket is durable once most copies have synced its record.
 //!
 //! [`Core`] is one copy with no threads, clock or sockets. [`Copies`] runs it on threads. Both leave the carrying of
@@ -40,7 +40,7 @@ pub struct Config {
     /// This copy's number, from 1.
     pub this: u64,
     /// The copies that there should be. The leader adds and removes copies until that is so, but removes none
-    /// unless at least three are wanted.
+    /// unless at least two are wanted.
     pub wanted: Vec<u64>,
     /// The operator wants this copy to lead whenever it can do so well, however far it is from the others.
     pub is_preferred: bool,

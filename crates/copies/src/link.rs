@@ -120,6 +120,11 @@ impl Link {
         Some(Service { distance_us, commit_us: self.vitals()?.commit_us?, delay_us, loss_ppm })
     }
 
+    pub fn has_stayed_up(&self) -> bool {
+        !self.foreign
+            && self.report.as_ref().and_then(|report| report.past).is_some_and(|it| it.has_stayed_up)
+    }
+
     pub fn is_preferred(&self) -> bool {
         self.outlook().is_some_and(|outlook| outlook.is_preferred)
     }

@@ -29,6 +29,8 @@ pub(crate) struct Guard {
     pub digest: Option<u64>,
 }
 
+/// So many voters lose nothing with a disk. No change leaves fewer.
+pub(crate) const PAIR: usize = 2;
 /// So many voters outlast two faults.
 pub(crate) const FOUR: usize = 4;
 
@@ -72,8 +74,8 @@ impl Members {
             ))
     }
 
-    /// The leader's next step towards `wanted`. A copy votes only once every newcomer is `ready`, so that two voters
-    /// are a brief state. A dead copy is removed first, because a newcomer must hear from every member.
+    /// The leader's next step towards `wanted`. A copy votes only once every newcomer is `ready`, so that the voters
+    /// soon reach their number. A dead copy is removed first, because a newcomer must hear from every member.
     pub fn next(
         &self,
         leader: u64,
@@ -86,9 +88,9 @@ impl Members {
         let complete = wanted.iter().all(|copy| self.voters.contains(copy));
         let others_answer =
             || self.voters.iter().all(|&copy| copy == leader || unwanted(&copy) || reachable(copy));
+        let may_shrink = wanted.len() >= PAIR && self.voters.len() > PAIR;
         let removable = |&copy: &u64| {
-            self.learners.contains(&copy)
-                || (wanted.len() >= 3 && others_answer() && (complete || !reachable(copy)))
+            self.learners.contains(&copy) || (may_shrink && others_answer() && (complete || !reachable(copy)))
         };
         if !self.repeat {
             next.repeat = true;

@@ -178,6 +178,8 @@ pub(crate) struct Past {
     pub record_age: Age,
     /// Of that whole log, if it is guarded against forks.
     pub digest: Option<u64>,
+    /// See [`crate::Status::has_stayed_up`].
+    pub has_stayed_up: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -173,6 +173,7 @@ impl Running {
         };
         context.config.trusted &=
             !store.is_empty() && context.held.is_none_or(|held| held.is_in(&store, saved));
+        context.has_stayed_up &= context.config.trusted;
         let lineage = (!store.is_empty()).then(|| saved.lineage.unwrap_or_else(|| lineage::draw(context)));
         let history = History::read(&store, lineage.map(|lineage| lineage.founder))?;
         let ballot = Ballot { term: saved.term.max(store.last().term), ..saved };
@@ -495,10 +496,10 @@ impl Running {
         !self.unsynced.is_empty()
     }
 
-    /// One of two voters counts, since the other may be removed before what is being synced is committed.
+    /// Only the first voter ever does, since no change leaves fewer than two.
     pub fn may_confirm_alone(&self, context: &Context) -> bool {
         let voters = &self.history.current.voters;
-        voters.len() < 3 && voters.contains(&context.config.this)
+        voters.len() == 1 && voters.contains(&context.config.this)
     }
 
     pub fn sync_mark(&self) -> u64 {

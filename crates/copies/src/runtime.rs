@@ -475,6 +475,11 @@ impl Append for LeaderLog {
         self.shared.soon(move |core| core.set_incarnation(tenure, incarnation));
     }
 
+    fn note_mustered(&mut self) {
+        let tenure = self.tenure;
+        self.shared.soon(move |core| core.note_mustered(tenure));
+    }
+
     fn fail(&mut self, error: Error) {
         let tenure = self.tenure;
         self.shared.soon(move |core| core.fail(tenure, error));

@@ -21,6 +21,8 @@ pub struct Status {
     pub incarnation_to_end: Option<u64>,
     /// The log was founded with [`crate::Config::is_first_run`].
     pub is_first_log: bool,
+    /// Some copy's memory vouches for the log. Otherwise every disk may have gone back, and only the members could tell.
+    pub has_stayed_up: bool,
     /// Set unless every copy is sound and none is waiting to be replaced. It says what to do.
     pub alarm: Option<String>,
     /// Since this process started.

@@ -16,6 +16,8 @@ pub struct Options {
     pub read_barrier: bool,
     /// No other copy vouches for the store, so the kernel greets its members before it runs or answers anything.
     pub is_only_copy: bool,
+    /// It does that too unless one of its copies has stayed up since it last did.
+    pub has_stayed_up: bool,
 }
 
 impl Default for Options {
@@ -25,6 +27,7 @@ impl Default for Options {
             max_unsynced_bytes: 16 << 20,
             read_barrier: false,
             is_only_copy: true,
+            has_stayed_up: false,
         }
     }
 }

@@ -107,7 +107,7 @@ impl Engine {
             actions: VecDeque::new(),
             counters: Counters::default(),
         };
-        if options.is_only_copy {
+        if options.is_only_copy || !options.has_stayed_up {
             engine.begin_muster();
         }
         engine

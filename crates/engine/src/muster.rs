@@ -1,6 +1,7 @@
-//! The muster: after each start, a single copy hears from its members before it runs or answers anything.
+//! The muster: after a start through which no copy has stayed up, a kernel hears from its members before it runs or answers
+//! anything.
 //!
-//! Its disk may have been rolled back, and only a member's hello can show that. Links open meanwhile, but nothing is taken
+//! Its disks may have been rolled back, and only a member's hello can show that. Links open meanwhile, but nothing is taken
 //! from them and no mark is given, so a store that is then fenced has left no trace. A member is *silent* while it has no
 //! connection. A failed dial excuses no one, since the member may be able to dial us.
 
@@ -135,6 +136,11 @@ impl Engine {
 
     pub fn is_mustering(&self) -> bool {
         self.muster.is_some()
+    }
+
+    /// The muster is over, and no member has fenced the kernel.
+    pub fn has_mustered(&self) -> bool {
+        !self.is_mustering() && self.kernel.history().is_running()
     }
 
     pub(crate) fn musters(&self, peer: KernelId) -> bool {

@@ -51,7 +51,7 @@ pub struct Layout {
 impl Layout {
     pub fn create(options: &Options) -> Result<Self> {
         ensure!(options.kernels > 0, "a network needs a kernel");
-        ensure!(matches!(options.copies, 1 | 3 | 4), "a kernel has 1, 3 or 4 copies, not {}", options.copies);
+        ensure!(matches!(options.copies, 1..=4), "a kernel has 1 to 4 copies, not {}", options.copies);
         // A hub has a socket for each peer, and so has its proxy. Children inherit the limit.
         let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;

@@ -10,6 +10,7 @@ pub(crate) struct Appender {
     /// The log's ticket and the engine's number for each record that it has and that is not yet durable.
     unsynced: VecDeque<(u64, u64)>,
     durable_ticket: u64,
+    has_mustered: bool,
     /// Since when the log has had records, and made none durable.
     pub waiting_since: Option<Instant>,
     /// Left for the kernel's own thread.
@@ -18,7 +19,14 @@ pub(crate) struct Appender {
 
 impl Appender {
     pub fn new(log: Box<dyn Append>) -> Self {
-        Self { log, unsynced: VecDeque::new(), durable_ticket: 0, waiting_since: None, due_sync: None }
+        Self {
+            log,
+            unsynced: VecDeque::new(),
+            durable_ticket: 0,
+            has_mustered: false,
+            waiting_since: None,
+            due_sync: None,
+        }
     }
 
     pub fn append(&mut self, Record { number, bytes }: Record, handover: Handover, may_block: bool) {
@@ -55,6 +63,13 @@ impl Appender {
 
     pub fn set_incarnation(&mut self, incarnation: u64) {
         self.log.set_incarnation(incarnation);
+    }
+
+    /// Only the first call does anything.
+    pub fn note_mustered(&mut self) {
+        if !std::mem::replace(&mut self.has_mustered, true) {
+            self.log.note_mustered();
+        }
     }
 
     pub fn fail(&mut self, error: vatkeep_store::Error) {

@@ -143,6 +143,7 @@ pub(crate) fn boot(
     let has_copies = copies.is_some();
     let is_only_copy =
         copies.as_ref().is_none_or(|status| status.copies.iter().filter(|copy| copy.voter).count() < 2);
+    let has_stayed_up = copies.as_ref().is_some_and(|status| status.has_stayed_up);
     // Only the copy that founded the log knew why it did.
     let is_first_run = copies.as_ref().map_or(is_pending, |copies| copies.is_first_log);
     let asked_elsewhere = copies.and_then(|copies| copies.incarnation_to_end).map(Incarnation);
@@ -221,8 +222,13 @@ pub(crate) fn boot(
         began.elapsed().as_millis()
     );
     shared.list_earlier_revocations(&kernel, unlisted);
-    let options =
-        Options { links: config.links, read_barrier: has_copies, is_only_copy, ..Options::default() };
+    let options = Options {
+        links: config.links,
+        read_barrier: has_copies,
+        is_only_copy,
+        has_stayed_up,
+        ..Options::default()
+    };
     let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));
     Ok(Booted { engine, reader, unnoted: Unnoted { incarnation, was_pending: is_pending } })
 }

@@ -245,6 +245,10 @@ impl Copies {
             missing(&after, &before) < 2 || missing(&before, &after) == 0,
             "replace one copy at a time"
         );
+        anyhow::ensure!(
+            before.len() > 2 || missing(&after, &before) == 0 || missing(&before, &after) == 0,
+            "a pair needs both of its copies to change its list, so replace its machine under the same number"
+        );
         Ok(())
     }
 

@@ -260,6 +260,9 @@ impl Running {
             self.log.append(record, handover, may_block)
         });
         self.archiving.review(&self.shared, &self.engine);
+        if self.engine.has_mustered() {
+            self.log.note_mustered();
+        }
         self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
         self.open_gate()
     }

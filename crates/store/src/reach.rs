@@ -2,7 +2,7 @@
 //!
 //! The count is written after each sync, before anything is confirmed, so it is never too high. A copy that may
 //! confirm alone syncs it too.
-//! One of three voters need not: after every start it learns from the others what it has lost.
+//! One of several voters need not: after every start it learns from the others what it has lost.
 
 use std::sync::Arc;
 

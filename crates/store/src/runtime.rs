@@ -70,6 +70,8 @@ pub trait Append: Send {
     fn barrier(&mut self) -> u64;
     /// Tells any other copies which incarnation the kernel runs as. Its boot's record must be durable.
     fn set_incarnation(&mut self, _incarnation: u64) {}
+    /// Tells any other copies that the kernel's members know of no later history, so its successors need not ask them.
+    fn note_mustered(&mut self) {}
     /// Ends the tenure because a read failed.
     fn fail(&mut self, error: Error);
 }

@@ -49,7 +49,7 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 }
 
 fn parse_copies(text: &str) -> Result<usize, String> {
-    text.parse().ok().filter(|copies| matches!(copies, 1 | 3 | 4)).ok_or_else(|| "expected 1, 3 or 4".into())
+    text.parse().ok().filter(|copies| matches!(copies, 1..=4)).ok_or_else(|| "expected 1 to 4".into())
 }
 
 #[derive(Default, PartialEq, Debug)]

@@ -83,8 +83,17 @@ fn the_first_seeds_with_three_copies_lose_nothing() {
 }
 
 #[test]
+fn the_first_seeds_with_two_copies_lose_nothing() {
+    assert_copies_lose_nothing(2, 40);
+}
+
+#[test]
 fn the_first_seeds_with_four_copies_lose_nothing() {
-    let report = run_seeds(0..20, 4, 2, 1);
+    assert_copies_lose_nothing(4, 20);
+}
+
+fn assert_copies_lose_nothing(copies: usize, seeds: u64) {
+    let report = run_seeds(0..seeds, copies, 2, 1);
 
     assert_eq!(report.failures, []);
     assert!(report.counters.get("old disks") > 0 && report.counters.get("wiped disks") > 0);

@@ -1,6 +1,7 @@
 //! Changing a kernel's copies while it runs.
 
 mod four;
+mod pairs;
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;

@@ -165,11 +165,11 @@ async fn a_restored_copy_heeds_what_only_the_others_list_before_it_serves() {
 }
 
 #[tokio::test]
-async fn a_restored_copy_that_serves_alone_suspends_urls_and_heeds_what_the_others_list_once_they_come() {
+async fn a_restored_copy_that_serves_beside_a_new_one_suspends_urls() {
     restore_at_a_copy_that_was_away(true).await;
 }
 
-async fn restore_at_a_copy_that_was_away(serves_alone: bool) {
+async fn restore_at_a_copy_that_was_away(serves_in_a_pair: bool) {
     let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
     network.start_all().await.unwrap();
     let leader = network.ready(0).await.unwrap();
@@ -186,20 +186,25 @@ async fn restore_at_a_copy_that_was_away(serves_alone: bool) {
     network.start(away).unwrap();
     eventually_within(30, async || at.run("copies status").await.out.contains("COPY")).await;
     let pin = format!("url pin {root}");
-    if serves_alone {
-        eventually_within(30, async || {
-            at.run("copies force-join --yes").await;
-            at.run("vat list").await.code == Some(0)
-        })
-        .await;
-        assert_suspended(&at, &root).await;
+    if serves_in_a_pair {
+        let new = Slot { kernel: 0, copy: (away.copy + 1) % 3 };
+        fs::remove_file(network.dir(new).join("urls.revoked")).unwrap();
+        network.start(new).unwrap();
+        At(network.dir(new)).until("copies status", "COPY").await;
+        let is_listed = |member: &vatkeep_node::CopyMember| {
+            [away, new].iter().any(|it| it.copy as u64 + 1 == member.number)
+        };
+        for slot in [away, new] {
+            network
+                .configure(slot, |config| config.copies.as_mut().unwrap().members.retain(is_listed))
+                .unwrap();
+            At(network.dir(slot)).run("member reload").await;
+        }
+        network.ready(0).await.unwrap();
+        return assert_suspended(&at, &root).await;
     }
-    network.slots().into_iter().filter(|it| *it != away).for_each(|it| network.start(it).unwrap());
-    network.ready(0).await.unwrap();
-    if serves_alone {
-        at.until("url list", "revoked").await;
-    }
-    assert_eq!(at.ok("url keep --yes").await != "No URL is suspended.", serves_alone);
+    network.start_all().await.unwrap();
+    assert_eq!(at.ok("url keep --yes").await, "No URL is suspended.");
     at.refuses(pin, "UrlRevoked").await;
 }
 

@@ -9,6 +9,7 @@ use crate::{
     core::Context,
     link::Link,
     measures::{Delays, Losses, Packets, Times},
+    members::PAIR,
     service::{MARGIN_PPM, MARGIN_US, Reason, Service},
 };
 
@@ -101,7 +102,7 @@ impl Running {
     /// Why any sound copy would be a better leader than this one.
     fn inability(&self, context: &Context) -> Option<Reason> {
         let config = &context.config;
-        let is_unwanted = !config.wanted.contains(&config.this) && config.wanted.len() >= 3;
+        let is_unwanted = !config.wanted.contains(&config.this) && config.wanted.len() >= PAIR;
         self.trouble(context).map(Reason::Sick).or(is_unwanted.then_some(Reason::Unwanted))
     }
 

@@ -79,7 +79,7 @@ impl Running {
         if report.vitals.leads {
             self.freshness.mark(Position { index: last.index, term: report.term }, sent_after_us);
         }
-        let Some(Past { record_age, digest }) = report.past else { return };
+        let Some(Past { record_age, digest, .. }) = report.past else { return };
         let has_same_record = last.index >= self.freshness.record_index
             && self.node.raft.raft_log.match_term(last.index, last.term)
             && digest.is_none_or(|digest| self.store().digest_at(last.index) == Some(digest));

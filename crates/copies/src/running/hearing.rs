@@ -181,6 +181,7 @@ impl Running {
         let link = self.links.get_mut(&from).expect("it was just admitted");
         (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
         (link.committed_index, link.report) = (report.committed.index, Some(report));
+        context.has_stayed_up |= link.has_stayed_up() && self.rejoin.phase == Phase::Joined;
         self.tell_of_space(context);
         self.review_lineage(context)?;
         self.try_to_finish_listening(context)
@@ -260,7 +261,7 @@ impl Running {
     }
 
     pub fn join_without_the_others(&mut self, context: &mut Context) -> Result<()> {
-        if !self.has_joined() || self.history.current.voters.len() == 1 {
+        if !self.has_joined() {
             context.note("going on without the copies that do not answer, as the operator asked".into());
             let (links, tick) = (&self.links, context.tick);
             self.rejoin

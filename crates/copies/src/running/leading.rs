@@ -82,9 +82,15 @@ impl Running {
         }
     }
 
+    pub fn note_mustered(&mut self, context: &mut Context, tenure: u64) {
+        if self.is_in(tenure) && !std::mem::replace(&mut context.has_stayed_up, true) {
+            self.report_to_all(context);
+        }
+    }
+
     /// A founder waits until its records would reach a second disk, unless it was already serving alone.
     pub(super) fn awaits_second_disk(&self, context: &Context) -> bool {
-        let is_excused = context.config.trusted || self.rejoin.overridden;
+        let is_excused = context.was_alone && context.config.trusted;
         self.history.current.voters.len() == 1 && context.config.wanted.len() > 1 && !is_excused
     }
 

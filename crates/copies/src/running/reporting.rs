@@ -8,13 +8,14 @@ use crate::{
     core::Context,
     link::Link,
     measures::LAG_TICKS,
-    members::{FOUR, quorum},
+    members::{FOUR, PAIR, quorum},
     message::{Body, Extras, Outlook, Past, Report, Standing, Vitals},
     rejoin::Phase,
 };
 
 const LAST_RESORT: &str = "run `vatkeep stop`, `vatkeep backup FILE --yes` and `vatkeep restore FILE` at a copy whose store \
                            is intact, and start the others with empty stores";
+const REFILL: &str = "If that copy's store or machine is lost, start an empty store under the same number";
 
 impl Running {
     pub(super) fn others(&self, context: &Context) -> BTreeSet<u64> {
@@ -84,6 +85,7 @@ impl Running {
             past: Some(Past {
                 record_age: self.freshness.age(context.now_us),
                 digest: self.history.guarded_since().and(store.digest_at(store.last().index)),
+                has_stayed_up: context.has_stayed_up,
             }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
@@ -161,6 +163,7 @@ impl Running {
             waiting_for: self.rejoin.unheard(&self.own(context)),
             incarnation_to_end: requests.max().filter(|_| !context.is_incarnation_settled),
             is_first_log: self.lineage.is_some_and(super::lineage::is_first),
+            has_stayed_up: context.has_stayed_up || self.links.values().any(Link::has_stayed_up),
             ..Status::default()
         };
         status.alarm = self.alarm(context, &status);
@@ -177,7 +180,7 @@ impl Running {
         // A newcomer must hear from every member, and cannot reach one that is not on its list.
         let is_in_the_way = |copy: &&CopyStatus| {
             let is_awaited = status.waiting_for.contains(&copy.number);
-            wanted.len() >= 3 && !wanted.contains(&copy.number) && (is_awaited || is_sound_voter(copy))
+            wanted.len() >= PAIR && !wanted.contains(&copy.number) && (is_awaited || is_sound_voter(copy))
         };
         let in_the_way: Vec<u64> =
             status.copies.iter().filter(is_in_the_way).map(|copy| copy.number).collect();
@@ -187,7 +190,12 @@ impl Running {
                 list(in_the_way)
             )
         });
-        let (size, in_words) = if wanted.len() >= FOUR { (FOUR, "four") } else { (3, "three") };
+        let (size, in_words) = match wanted.len() {
+            PAIR => (PAIR, "two"),
+            FOUR.. => (FOUR, "four"),
+            _ => (3, "three"),
+        };
+        let is_pair = status.copies.len() == PAIR;
         Some(if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
@@ -205,6 +213,8 @@ impl Running {
                  either store back, or {LAST_RESORT}",
                 list(also_lost)
             )
+        } else if is_pair && !status.waiting_for.is_empty() {
+            format!("this copy has restarted, and needs copy {}. {REFILL}", list(status.waiting_for.clone()))
         } else if !status.waiting_for.is_empty() {
             format!(
                 "this copy has restarted and cannot rejoin until copy {} answers; if that one is gone and this \
@@ -222,8 +232,8 @@ impl Running {
                  confirmed. Bring back any that is away, or {LAST_RESORT}"
             )
         } else if self.leads() && self.awaits_second_disk(context) {
-            "the kernel serves once the other copies have been filled from this one. To serve from this one disk \
-             meanwhile, run `vatkeep copies force-join`"
+            "the kernel serves once the other copies have been filled from this one. If only one can be had, list \
+             just the two with `vatkeep copies set`"
                 .into()
         } else if sound < size {
             let explain = |copy: &CopyStatus| match copy.trouble {
@@ -234,6 +244,9 @@ impl Running {
             let others = status.copies.iter().filter(|copy| !is_sound_voter(copy)).map(explain);
             match others.collect::<Vec<_>>().join("; ") {
                 none if none.is_empty() => format!("the kernel has only {sound} of {in_words} copies"),
+                some if is_pair && status.leader.is_none() => {
+                    format!("the kernel needs both of its copies, and has stopped; {some}. {REFILL}")
+                }
                 some if sound < quorum(size) && status.leader.is_none() => format!(
                     "the kernel is down to {sound} of {in_words} copies, and has stopped; {some}. If no {} copy can be \
                      made sound, {LAST_RESORT}",

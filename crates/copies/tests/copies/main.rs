@@ -4,6 +4,7 @@ mod four;
 mod health;
 mod histories;
 mod operating;
+mod pairs;
 mod random;
 mod rejoining;
 mod repairing;

@@ -84,21 +84,25 @@ fn run(copies: u64, seed: u64, is_busy: bool) {
     world.mishaps_per_mille = [0, 5, 50][world.rng.usize(..3)];
     let mut images = BTreeMap::new();
     for _ in 0..5 {
-        if world.rng.u8(..8) == 0 { replace_a_copy(&mut world) } else { round(&mut world, &mut images) }
+        if world.rng.u8(..8) == 0 && copies > 2 {
+            replace_a_copy(&mut world)
+        } else {
+            round(&mut world, &mut images)
+        }
     }
     assert!(!world.notes.iter().any(|note| note.contains("gone back")));
 }
 
 /// One copy in each round stops, cleanly or not, and comes back on any disk that it has ever had, again and again,
 /// while the others stop, die or are cut off.
-fn stop_and_roll_back(seed: u64) {
-    let mut world = World::with_seed(seed);
+fn stop_and_roll_back(copies: u64, seed: u64) {
+    let mut world = World::of(copies, seed);
     world.mishaps_per_mille = [0, 0, 20][world.rng.usize(..3)];
     let mut images = Vec::new();
     for _ in 0..5 {
-        let forgetful = world.rng.u64(1..=3);
+        let forgetful = world.rng.u64(1..=copies);
         for _ in 0..world.rng.usize(2..14) {
-            let (copy, other) = (world.rng.u64(1..=3), world.rng.u64(1..=3));
+            let (copy, other) = (world.rng.u64(1..=copies), world.rng.u64(1..=copies));
             images.push((forgetful, world.machine(forgetful).disk.image()));
             match world.rng.u8(..12) {
                 0 => world.power_off(copy),
@@ -131,15 +135,15 @@ fn stop_and_roll_back(seed: u64) {
 }
 
 /// One copy in each round has its volume replaced under its process, by any image of it or by an empty one.
-fn replace_volumes(seed: u64) {
-    let mut world = World::with_seed(seed);
+fn replace_volumes(copies: u64, seed: u64) {
+    let mut world = World::of(copies, seed);
     let mut images: BTreeMap<u64, Vec<SimDisk>> = BTreeMap::new();
     for _ in 0..5 {
-        let forgetful = world.rng.u64(1..=3);
+        let forgetful = world.rng.u64(1..=copies);
         let own = images.entry(forgetful).or_insert_with(|| vec![SimDisk::new(seed)]);
         for _ in 0..world.rng.usize(2..10) {
             own.push(world.machine(forgetful).disk.image());
-            let copy = world.rng.u64(1..=3);
+            let copy = world.rng.u64(1..=copies);
             match world.rng.u8(..4) {
                 0 => world.cuts.clear(),
                 1 => {
@@ -163,7 +167,7 @@ fn replace_volumes(seed: u64) {
 
 #[test]
 fn no_volume_that_is_replaced_under_a_running_copy_loses_a_confirmed_record() {
-    each_seed(100, replace_volumes);
+    each_seed(100, |seed| replace_volumes(3, seed));
 }
 
 pub fn each_seed(count: u64, run: fn(u64)) {
@@ -176,7 +180,7 @@ pub fn each_seed(count: u64, run: fn(u64)) {
 
 #[test]
 fn no_mix_of_clean_stops_and_old_disks_loses_a_confirmed_record() {
-    each_seed(200, stop_and_roll_back);
+    each_seed(200, |seed| stop_and_roll_back(3, seed));
 }
 
 #[test]
@@ -213,4 +217,13 @@ fn no_mix_of_faults_loses_a_confirmed_record_while_a_follower_is_spared() {
 #[test]
 fn no_mix_of_faults_loses_a_record_that_four_copies_confirmed() {
     each_seed(100, |seed| run(4, seed, seed % 8 == 0));
+}
+
+#[test]
+fn no_mix_of_faults_or_old_disks_loses_a_record_that_a_pair_confirmed() {
+    each_seed(100, |seed| {
+        run(2, seed, seed % 16 == 0);
+        stop_and_roll_back(2, seed);
+        replace_volumes(2, seed);
+    });
 }

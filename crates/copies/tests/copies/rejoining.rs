@@ -277,15 +277,20 @@ fn a_backup_that_founds_three_copies_is_still_known_for_a_backup() {
 }
 
 #[test]
-fn a_restored_copy_confirms_nothing_on_its_disk_alone_unless_the_operator_says_so() {
+fn a_restored_copy_confirms_nothing_on_its_disk_alone_even_if_it_is_forced_or_its_store_is_opened_again() {
     let mut world = restored();
     (1..=3).for_each(|copy| world.start(copy));
     world.run_until("its kernel booted", |world| !world.told_copied.is_empty());
     [1, 3].into_iter().for_each(|copy| world.kill(copy));
     world.assert_nothing_is_confirmed_for_ms(5000);
-    assert!(world.status(2).alarm.unwrap().contains("force-join"));
     world.core(2).join_without_the_others();
-    world.confirm_more();
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    world.machine(2).disk.fail_next_sync();
+    world.set_wanted(&[1, 2]);
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    let status = world.status(2);
+    assert!(status.disk_errors > 0 && status.alarm.unwrap().contains("have been filled"));
+    world.heal();
 }
 
 #[test]

@@ -299,6 +299,12 @@ impl World {
         self.core(copy).set_incarnation(tenure, incarnation);
     }
 
+    pub fn muster(&mut self) {
+        let leader = self.leader();
+        let tenure = self.machines[&leader].kernel.as_ref().unwrap().tenure;
+        self.core(leader).note_mustered(tenure);
+    }
+
     /// A restored backup may lack the newest records, and counts its terms afresh.
     pub fn begin_another_history(&mut self) {
         (self.confirmed, self.leaders) = Default::default();

@@ -1,4 +1,4 @@
-//! One of a kernel's three or four copies. Messages between copies may be lost, late or out of order.
+//! One of a kernel's copies. Messages between copies may be lost, late or out of order.
 
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ pub enum CopyChore {
 }
 
 impl World {
-    fn core(&mut self, machine: usize) -> Option<&mut Core> {
+    pub(super) fn core(&mut self, machine: usize) -> Option<&mut Core> {
         match &mut self.machines[machine].process {
             Some(Process::Copy(core)) => Some(core),
             _ => None,
@@ -62,8 +62,21 @@ impl World {
     /// Returns the ticket. An empty record only asks whether this copy still leads.
     pub(super) fn append_to_copies(&mut self, machine: usize, tenure: u64, record: Vec<u8>) -> u64 {
         self.plan(machine, 0, Chore::Copy(CopyChore::Listen));
+        let now_us = self.now_us;
         let core = self.core(machine).expect("a kernel runs in a process");
+        core.set_time(now_us);
         if record.is_empty() { core.barrier(tenure) } else { core.append(tenure, record) }
+    }
+
+    pub(super) fn tell_copy_of_muster(&mut self, machine: usize) {
+        let leader = self.leader(machine);
+        let tenure = leader.engine.has_mustered().then_some(leader.tenure);
+        if let Some((tenure, core)) = tenure.zip(self.core(machine))
+            && !core.status().has_stayed_up
+        {
+            core.note_mustered(tenure);
+            self.plan(machine, 0, Chore::Copy(CopyChore::Listen));
+        }
     }
 
     /// The kernel could not read its store.
@@ -157,9 +170,11 @@ impl World {
                 let delay_us = if self.rng.u32(..500) == 0 { self.rng.u64(..100_000) } else { 200 };
                 self.plan(to, delay_us, Chore::Copy(CopyChore::Receive { from: machine, bytes }));
             }
-            Output::Lead { tenure, store, copied, .. } => {
+            Output::Lead { tenure, store, copied, last_record: (age, at_us) } => {
                 self.count("leaders elected");
-                if let Err(error) = self.boot(machine, &store, copied, tenure) {
+                if let Err(error) =
+                    self.boot(machine, &store, copied, tenure, age.after_us(self.now_us - at_us))
+                {
                     self.core(machine).expect("it has just spoken").fail(tenure, error.clone());
                     self.fail(machine, error);
                 }

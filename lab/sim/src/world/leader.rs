@@ -11,7 +11,7 @@ use std::{
 
 use vatkeep_engine::{Action, Closing, ConnId, Engine, Options};
 use vatkeep_kernel::{Boot, LinkError, Recovery, Request, Start, admin::Command};
-use vatkeep_store::{Error, Reader, Store};
+use vatkeep_store::{Age, Error, Reader, Store};
 
 use super::{
     World,
@@ -87,6 +87,7 @@ impl World {
         store: &Store,
         is_copied: bool,
         tenure: u64,
+        last_record: Age,
     ) -> Result<(), Error> {
         let (kernel, term) = (self.machines[machine].kernel, store.last().term);
         let History { checkpoint: reader, tail, position } = History::of(store)?;
@@ -131,7 +132,9 @@ impl World {
             compiled: (self.setup.cold_percent > 0).then(Vec::new),
         };
         let is_only_copy = self.setup.copies == 1;
-        let options = Options { read_barrier: !is_only_copy, is_only_copy, ..self.setup.engine };
+        let has_stayed_up = self.core(machine).is_some_and(|core| core.status().has_stayed_up);
+        let options =
+            Options { read_barrier: !is_only_copy, is_only_copy, has_stayed_up, ..self.setup.engine };
         let seed = self.rng.u64(..);
         let meter = SimMeter { stage: self.stage.clone(), rng: self.rng.fork() };
         let crew = (self.setup.cores > 1).then(|| SimCrew {
@@ -150,7 +153,8 @@ impl World {
                 self.setup.limits,
                 boot,
             )
-            .on_machine(Some(self.machines[machine].time(machine, self.now_us)));
+            .on_machine(Some(self.machines[machine].time(machine, self.now_us)))
+            .last_record_between(last_record.least_us, last_record.most_us);
             tail.iter().for_each(|record| recovery.replay(record).expect("a kernel can read its own log"));
             let mut booted = recovery.boot(&roster).expect("a kernel boots from its own store");
             booted.set_meter(Box::new(meter));
@@ -306,6 +310,7 @@ impl World {
             self.seal(machine)?;
         }
         self.append_due(machine);
+        self.tell_copy_of_muster(machine);
         self.act(machine);
         Ok(())
     }
