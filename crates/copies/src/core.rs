@@ -13,7 +13,7 @@ use crate::{
     Config, Output, Packets, Status, Trouble,
     leaving::Leaving,
     measures::Times,
-    message::Pledge,
+    message::{Envelope, Pledge},
     refusal::Refusal,
     running::{Held, Running},
     transfer::Reading,
@@ -91,6 +91,10 @@ impl Context {
 
     pub fn awaits_room(&self) -> bool {
         self.awaited_bytes.is_some() || self.refusal.is_pausing()
+    }
+
+    pub fn post(&mut self, envelope: &Envelope) {
+        self.outputs.push_back(Output::Send { to: envelope.to, bytes: envelope.encode() });
     }
 
     pub fn note(&mut self, text: String) {

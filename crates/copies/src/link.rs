@@ -4,6 +4,10 @@
 //! however late it arrives. Its disk cannot be trusted to number its restarts. Instead each message must echo the
 //! receiver's current stamp, and the stamp changes whenever a new session is met. A dead session never learns the
 //! new stamp, so it is never heard again.
+//!
+//! A copy that is resumed from a snapshot of its memory keeps its session. So a stamp also counts its exchanges: the times
+//! that it has gone there and back. Any copy that has had two since the snapshot then drops what the resumed one says,
+//! and echoes a stamp that it has yet to give.
 
 use vatkeep_store::Position;
 
@@ -62,20 +66,25 @@ pub(crate) enum Verdict {
 
 impl Link {
     pub fn new(session: u64) -> Self {
-        Self { ours: Stamp { session, met: 0 }, ..Self::default() }
+        Self { ours: Stamp { session, ..Stamp::default() }, ..Self::default() }
     }
 
     pub fn admit(&mut self, envelope: &Envelope, beat: u64) -> Verdict {
-        if envelope.echo != self.ours {
+        // Its sender may not have had the latest count yet, but has had the one before.
+        let is_recent = (envelope.echo.exchanges..=envelope.echo.exchanges.saturating_add(1))
+            .contains(&self.ours.exchanges);
+        let is_current = envelope.stamp.session == self.theirs.session;
+        if !envelope.echo.is_like(self.ours) || (is_current && !is_recent) {
             return Verdict::Stale;
         }
         self.stirred_at_tick = beat / BEATS_PER_TICK;
         self.heard_at_beat = Some(beat);
-        if envelope.stamp.session == self.theirs.session {
-            self.theirs.met = self.theirs.met.max(envelope.stamp.met);
+        if is_current {
+            self.theirs = self.echo_for(envelope);
+            self.ours.exchanges = envelope.echo.exchanges + 1;
             return Verdict::Current;
         }
-        self.ours.met += 1;
+        (self.ours.met, self.ours.exchanges) = (self.ours.met + 1, 0);
         self.theirs = envelope.stamp;
         (self.notice_taken, self.clocks_us, self.kept_pledge) = (0, None, self.parting.take());
         Verdict::NewSession
@@ -83,7 +92,19 @@ impl Link {
 
     /// Whether the other copy has had a stamp that this session has yet to give.
     pub fn is_from_lost_future(&self, envelope: &Envelope) -> bool {
-        envelope.echo.session == self.ours.session && envelope.echo.met > self.ours.met
+        envelope.echo.is_later_than(self.ours)
+    }
+
+    /// The latest stamp that is known of the session which sent it.
+    pub fn echo_for(&self, envelope: &Envelope) -> Stamp {
+        if self.theirs.is_later_than(envelope.stamp) { self.theirs } else { envelope.stamp }
+    }
+
+    /// For a message that has waited since it was sealed. One for another session stays stale.
+    pub fn freshen(&self, envelope: &mut Envelope) {
+        if envelope.echo.is_like(self.theirs) {
+            envelope.echo = self.theirs;
+        }
     }
 
     pub fn envelope(&self, from: u64, to: u64, lineage: Option<Lineage>, body: Body) -> Envelope {
@@ -144,7 +165,7 @@ mod tests {
     use super::*;
 
     fn from(session: u64, echo: Stamp) -> Envelope {
-        let stamp = Stamp { session, met: 0 };
+        let stamp = Stamp { session, ..Stamp::default() };
         Envelope { version: VERSION, from: 2, to: 1, stamp, echo, lineage: None, body: Body::Knock }
     }
 

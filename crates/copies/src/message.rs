@@ -36,36 +36,38 @@ pub(crate) struct Envelope {
 
 impl Envelope {
     pub fn encode(&self) -> Bytes {
+        let exchanges = (self.stamp.exchanges, self.echo.exchanges);
         match &self.body {
-            Body::Report(report) if report.extras.is_some() => {
-                encode(&(self, report.outlook, report.extras, report.past))
+            Body::Report(report) => encode(&(self, report.outlook, report.extras, report.past, exchanges)),
+            Body::Raft(message) => encode(&(self, message.proof, exchanges)),
+            Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
+                encode(&(self, digest, exchanges))
             }
-            Body::Report(report) => encode(&(self, report.outlook)),
-            Body::Raft(RaftMessage { proof: proof @ Some(_), .. }) => encode(&(self, proof)),
-            Body::Piece(Piece { content: Content::End { digest: digest @ 1.., .. }, .. }) => {
-                encode(&(self, digest))
-            }
-            _ => encode(self),
+            _ => encode(&(self, exchanges)),
         }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (mut envelope, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        let (mut envelope, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match &mut envelope.body {
             Body::Report(report) => {
-                let (outlook, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-                let (extras, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-                (report.outlook, report.extras) = (outlook, extras);
-                report.past = postcard::from_bytes(rest).unwrap_or_default();
+                (report.outlook, report.extras, report.past) =
+                    (take(&mut rest), take(&mut rest), take(&mut rest))
             }
-            Body::Raft(message) => message.proof = postcard::from_bytes(rest).unwrap_or_default(),
-            Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
-                *digest = postcard::from_bytes(rest).unwrap_or_default()
-            }
+            Body::Raft(message) => message.proof = take(&mut rest),
+            Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => *digest = take(&mut rest),
             _ => {}
         }
+        (envelope.stamp.exchanges, envelope.echo.exchanges) = take(&mut rest);
         Some(envelope)
     }
+}
+
+/// The next of the fields that follow an envelope. An earlier release may not have sent it.
+fn take<'a, T: Deserialize<'a> + Default>(rest: &mut &'a [u8]) -> T {
+    let field;
+    (field, *rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    field
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Default, Serialize, Deserialize)]
@@ -74,6 +76,21 @@ pub(crate) struct Stamp {
     pub session: u64,
     /// How many sessions of the other copy this one has met.
     pub met: u64,
+    /// How often the last of those has echoed this count. It follows the envelope. A copy of 0.7 leaves it at zero.
+    #[serde(skip)]
+    pub exchanges: u64,
+}
+
+impl Stamp {
+    /// Whether they differ in no more than their exchanges.
+    pub fn is_like(self, other: Self) -> bool {
+        (self.session, self.met) == (other.session, other.met)
+    }
+
+    /// Whether one session gave both, and this one after that.
+    pub fn is_later_than(self, other: Self) -> bool {
+        self.session == other.session && (self.met, self.exchanges) > (other.met, other.exchanges)
+    }
 }
 
 /// Where a log began. Indexes and terms can be compared only between logs of one lineage.

@@ -23,7 +23,6 @@ mod standing_by;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use raft::{
     RaftState, RawNode, StateRole,
     eraftpb::{HardState, Message, MessageType},
@@ -34,7 +33,6 @@ use vatkeep_store::{Error, Kind, Position, Result, Store};
 use self::freshness::Freshness;
 pub(crate) use self::lineage::Held;
 use crate::{
-    Output,
     core::{BEATS_PER_TICK, Context, Rest},
     encode,
     forks::Followed,
@@ -137,7 +135,7 @@ struct Unsynced {
     mark: u64,
     ready_number: u64,
     /// Each is sealed at once, so that it goes to the session that it was meant for.
-    messages: Vec<(u64, Bytes)>,
+    messages: Vec<Envelope>,
 }
 
 fn new_node(store: Store, ballot: Ballot, history: &History, context: &Context) -> RawNode<RaftLog> {
@@ -441,11 +439,10 @@ impl Running {
             let Some(message) = (if waits { Some(message) } else { self.save_up(context, message) }) else {
                 continue;
             };
-            let (to, bytes) = self.seal_raft(context, message);
             if waits {
-                batch.messages.push((to, bytes))
+                batch.messages.push(self.seal_raft(context, message))
             } else {
-                context.outputs.push_back(Output::Send { to, bytes })
+                self.send_raft(context, message)
             }
         }
         let is_clean = !has_entries && self.unsynced.is_empty();
@@ -510,7 +507,10 @@ impl Running {
         let mut ready_number = None;
         while let Some(batch) = self.unsynced.pop_front_if(|batch| batch.mark <= mark) {
             ready_number = Some(batch.ready_number);
-            context.outputs.extend(batch.messages.into_iter().map(|(to, bytes)| Output::Send { to, bytes }));
+            for mut envelope in batch.messages {
+                self.links[&envelope.to].freshen(&mut envelope);
+                context.post(&envelope);
+            }
         }
         if let Some(number) = ready_number {
             self.node.on_persist_ready(number);
@@ -529,13 +529,18 @@ impl Running {
         Ok(())
     }
 
-    fn seal_raft(&mut self, context: &Context, message: Message) -> (u64, Bytes) {
+    fn seal_raft(&mut self, context: &Context, message: Message) -> Envelope {
         let to = message.to;
         if message.msg_type == MessageType::MsgAppend {
             self.links.entry(to).and_modify(|link| link.appended_at_beat = context.beat);
         }
         let proof = self.prove(&message);
-        (to, self.envelope(context, to, Body::Raft(RaftMessage::new(message, proof))).encode())
+        self.envelope(context, to, Body::Raft(RaftMessage::new(message, proof)))
+    }
+
+    fn send_raft(&mut self, context: &mut Context, message: Message) {
+        let envelope = self.seal_raft(context, message);
+        context.post(&envelope);
     }
 
     fn envelope(&mut self, context: &Context, to: u64, body: Body) -> Envelope {
@@ -544,7 +549,7 @@ impl Running {
     }
 
     fn send(&mut self, context: &mut Context, to: u64, body: Body) {
-        let bytes = self.envelope(context, to, body).encode();
-        context.outputs.push_back(Output::Send { to, bytes });
+        let envelope = self.envelope(context, to, body);
+        context.post(&envelope);
     }
 }

@@ -91,7 +91,8 @@ fn envelopes() -> Vec<Envelope> {
     bodies.extend(
         [MsgRequestPreVote, MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse].map(raft),
     );
-    let (stamp, echo) = (Stamp { session: 1 << 60, met: 1 }, Stamp { session: 1 << 61, met: 2 });
+    let (stamp, echo) =
+        (Stamp { session: 1 << 60, met: 1, exchanges: 0 }, Stamp { session: 1 << 61, met: 2, exchanges: 0 });
     let lineage = Some(Lineage { founder: 1, number: 1 << 62 });
     let seal = |body| Envelope { version: VERSION, from: 2, to: 3, stamp, echo, lineage, body };
     bodies.into_iter().map(seal).collect()
@@ -103,8 +104,8 @@ fn every_message_is_written_and_read_as_release_0_5_0_did() {
     assert_eq!(lines.clone().count(), envelopes.len());
     for (line, envelope) in lines.zip(envelopes) {
         let (released, written) = (hex::decode(line).unwrap(), envelope.encode());
-        let no_outlook: &[u8] = if matches!(envelope.body, Body::Report(_)) { &[0] } else { &[] };
-        assert_eq!(written, [&released, no_outlook].concat());
+        let added = written.strip_prefix(&released[..]).unwrap();
+        assert!(added.iter().all(|&byte| byte == 0));
         assert_eq!(Envelope::decode(&released).unwrap().encode(), written);
     }
 }

@@ -11,7 +11,7 @@ use raft::{
 };
 
 use super::{Running, WINDOW_MESSAGES};
-use crate::{Output, core::Context, internals::Internals};
+use crate::{core::Context, internals::Internals};
 
 /// A long message that asks where a copy's log ends is repeated no sooner than this.
 const PROBE_TICKS: u64 = 40;
@@ -60,8 +60,7 @@ impl Running {
             return;
         }
         if let Some(question) = self.node.empty_append(copy) {
-            let (to, bytes) = self.seal_raft(context, question);
-            context.outputs.push_back(Output::Send { to, bytes });
+            self.send_raft(context, question);
         } else {
             // The log has moved on, so Raft must find that it needs a checkpoint.
             self.flows.remove(&copy);

@@ -25,8 +25,9 @@ impl Running {
         self.has_gone_back |= link.is_from_lost_future(&envelope);
         let verdict = link.admit(&envelope, context.beat);
         if verdict == Verdict::Stale {
-            let knock = Envelope { echo: envelope.stamp, ..self.envelope(context, from, Body::Knock) };
-            context.outputs.push_back(Output::Send { to: from, bytes: knock.encode() });
+            let knock =
+                Envelope { echo: link.echo_for(&envelope), ..self.envelope(context, from, Body::Knock) };
+            context.post(&knock);
             return Ok(());
         }
         link.foreign = envelope.lineage.zip(self.lineage).is_some_and(|(theirs, ours)| theirs != ours);

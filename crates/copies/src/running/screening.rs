@@ -6,7 +6,6 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::Running;
 use crate::{
-    Output,
     core::Context,
     forks::{self, Likeness, Proof, Vote},
     internals::Internals,
@@ -121,8 +120,7 @@ impl Running {
         }
         if before == Likeness::Differs || (before == Likeness::Unknown && append.index > committed) {
             if let Some(refusal) = self.node.refusal_of(append) {
-                let (to, bytes) = self.seal_raft(context, refusal);
-                context.outputs.push_back(Output::Send { to, bytes });
+                self.send_raft(context, refusal);
             }
             return false;
         }

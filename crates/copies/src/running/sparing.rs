@@ -10,7 +10,7 @@ use raft::{
 };
 
 use super::Running;
-use crate::{Output, core::Context};
+use crate::core::Context;
 
 /// What has been saved up goes once it has reached either of these.
 const MOST_ROUNDS: u32 = 16;
@@ -94,8 +94,7 @@ impl Running {
         // Its proof is made now, from a log that only its own leader is sure to have kept.
         let term = self.node.raft.term;
         if let Some(saved) = self.sparing.saved.take().filter(|saved| saved.message.term == term) {
-            let (to, bytes) = self.seal_raft(context, saved.message);
-            context.outputs.push_back(Output::Send { to, bytes });
+            self.send_raft(context, saved.message);
         }
     }
 

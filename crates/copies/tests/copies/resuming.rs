@@ -96,3 +96,28 @@ fn known_issue_a_copy_that_is_resumed_from_a_snapshot_of_its_memory_helps_to_los
     world.run_ms(10_000);
     world.heal();
 }
+
+/// It hears the others, and syncs nothing.
+fn with_a_lagging_copy(seed: u64) -> (World, [u64; 3]) {
+    let mut world = after_2_s(3, seed);
+    let (leader, [other, lagging]) = (world.leader(), world.followers());
+    world.machine(lagging).disk_hangs = true;
+    world.run_ms(3000);
+    (world, [leader, other, lagging])
+}
+
+#[test]
+fn a_copy_that_lags_but_was_in_touch_tells_a_resumed_one_before_the_two_can_serve() {
+    each_seed(40, |seed| {
+        let (mut world, [leader, other, lagging]) = with_a_lagging_copy(seed);
+        let (resumed, dead) = if seed % 8 < 4 { (leader, other) } else { (other, leader) };
+        world.run_ms(300);
+        world.power_off(dead);
+        world.run_ms(20);
+        world.resume(resumed, with_a_lagging_copy(seed).0);
+        world.machine(lagging).disk_hangs = false;
+        world.assert_nothing_is_confirmed_for_ms(5000);
+        assert_eq!(world.status(resumed).waiting_for, [dead]);
+        world.heal();
+    });
+}
