@@ -15,7 +15,7 @@ use crate::{
     Trouble,
     core::BEATS_PER_TICK,
     measures::{Delays, Losses, Times},
-    message::{Body, Envelope, Lineage, Outlook, Pledge, Report, Stamp, Standing, VERSION, Vitals},
+    message::{Body, Envelope, Lineage, Outlook, Past, Pledge, Report, Stamp, Standing, VERSION, Vitals},
     service::Service,
 };
 
@@ -141,9 +141,12 @@ impl Link {
         Some(Service { distance_us, commit_us: self.vitals()?.commit_us?, delay_us, loss_ppm })
     }
 
+    pub fn past(&self) -> Option<Past> {
+        self.report.as_ref()?.past
+    }
+
     pub fn has_stayed_up(&self) -> bool {
-        !self.foreign
-            && self.report.as_ref().and_then(|report| report.past).is_some_and(|it| it.has_stayed_up)
+        !self.foreign && self.past().is_some_and(|it| it.has_stayed_up)
     }
 
     pub fn is_preferred(&self) -> bool {

@@ -53,11 +53,13 @@ pub(crate) struct Jitter {
 }
 
 impl Jitter {
-    pub fn wake(&mut self, now_us: u64, slept_beats: u64, beat_us: u64) {
+    /// Returns how late this was.
+    pub fn wake(&mut self, now_us: u64, slept_beats: u64, beat_us: u64) -> u64 {
         let slept_us = self.woken_at_us.replace(now_us).map_or(0, |then_us| now_us.saturating_sub(then_us));
         let late_us = slept_us.saturating_sub(slept_beats * beat_us);
         let faded_us = self.us - self.us * slept_beats / JITTER_FADE;
         self.us = faded_us.max(late_us.min(2 * self.us + JITTER_STEP_US));
+        late_us
     }
 }
 

@@ -197,6 +197,14 @@ pub(crate) struct Past {
     pub digest: Option<u64>,
     /// See [`crate::Status::has_stayed_up`].
     pub has_stayed_up: bool,
+    pub stalls: Stalls,
+}
+
+/// The longest that the sender has lately seen end well: of a leader that was replaced for it, and its own as a follower.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stalls {
+    pub leader_beats: u64,
+    pub follower_beats: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

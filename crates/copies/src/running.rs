@@ -8,6 +8,7 @@ mod choosing;
 mod electing;
 mod fetching;
 mod flow;
+mod forbearing;
 mod freshness;
 mod handing_over;
 mod health;
@@ -91,6 +92,7 @@ pub(crate) struct Running {
     pledged_term: u64,
     watch: electing::Watch,
     jitter: Jitter,
+    forbearance: forbearing::Forbearance,
     /// The real store is damaged, and this one is a stand-in.
     damaged: bool,
     may_erase: bool,
@@ -187,6 +189,7 @@ impl Running {
             pledged_term: 0,
             watch: Default::default(),
             jitter: Jitter::default(),
+            forbearance: Default::default(),
             damaged,
             may_erase: false,
             has_gone_back: false,
@@ -279,8 +282,10 @@ impl Running {
     /// This many beats have passed. The last may end a tick, and no other does.
     pub fn beat(&mut self, context: &mut Context, beats: u64) -> Result<()> {
         let is_tick = context.beat.is_multiple_of(BEATS_PER_TICK);
-        self.jitter.wake(context.now_us, beats, context.beat_us());
+        let late_us = self.jitter.wake(context.now_us, beats, context.beat_us());
+        self.forbearance.wake(late_us / context.beat_us(), self.leads());
         self.count_stalls(context, beats);
+        self.learn_from_spell(context);
         self.check_health(context);
         if is_tick {
             self.tick(context)?;

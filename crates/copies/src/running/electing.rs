@@ -22,7 +22,8 @@ use crate::{
 
 /// The patience for a leader that has promised a pulse, before experience and the round trip add to it.
 const LEAST_BEATS: u64 = 6;
-/// The most that experience makes of that. A leader that keeps stalling for longer is worth replacing each time.
+/// The most that experience makes of that, unless followers stall too. A leader that alone keeps stalling for longer is
+/// worth replacing each time.
 const MOST_PROMISED_BEATS: u64 = 7 * BEATS_PER_TICK;
 /// A stall is no failure unless it is this many times the jitter of a copy that could take over.
 const STALL_PER_JITTER: u64 = 10;
@@ -48,9 +49,8 @@ pub(super) struct Watch {
     deaf_until_beat: u64,
     /// A leader that was given up for its silence, its term, and when that began. It may soon be heard again.
     suspect: Option<(u64, u64, u64)>,
-    /// Those that ended by themselves, and those of them that had caused an election by then.
+    /// Those that ended by themselves.
     pub silences: Patience,
-    false_alarms: Patience,
     stand_at_beat: u64,
     /// When this copy first kept a rival back, since it last knew of a leader or a new term.
     outranks_since_beat: Option<u64>,
@@ -107,14 +107,16 @@ impl Running {
         let shared = Patience { longest_beats: theirs.fold(self.watch.silences.longest_beats, u64::min) };
         let round_trip_us = self.links.get(&self.watch.leader).and_then(|link| link.round_trips.least_us());
         let least_beats = LEAST_BEATS.max(self.excused_beats(context));
-        let beats = self.watch.false_alarms.beats(shared.beats(least_beats)).min(MOST_PROMISED_BEATS)
+        let learnt_beats =
+            shared.beats(least_beats).max(self.forborne_beats(context)).min(MOST_PROMISED_BEATS);
+        let beats = learnt_beats.max(self.commonly_forborne_beats(context))
             + round_trip_us.unwrap_or(0) / context.beat_us();
         if self.watch.pulse.is_promised { beats.min(MOST_BEATS) } else { MOST_BEATS }
     }
 
     pub(super) fn fade_suspicion(&mut self, context: &Context) {
         self.watch.silences.fade(context.tick);
-        self.watch.false_alarms.fade(context.tick);
+        self.forbearance.fade(context.tick);
     }
 
     /// At each beat. A voter saves its ballot before it answers, so an election takes longer on slow disks: as long as
@@ -201,7 +203,7 @@ impl Running {
         let beats = context.beat - since;
         if beats < MOST_BEATS {
             self.watch.silences.learn(beats);
-            self.watch.false_alarms.learn(if term < self.node.raft.term { beats } else { 0 });
+            self.forbearance.learn(if term < self.node.raft.term { beats } else { 0 });
             context
                 .note(format!("copy {copy} had only stalled, for {} ms", beats * context.beat_us() / 1000));
         }
@@ -220,6 +222,8 @@ impl Running {
         let silent_beats = context.beat - std::mem::replace(&mut watch.heard_at_beat, context.beat);
         if watch.pulse.is_promised && silent_beats < MOST_BEATS {
             watch.silences.learn(silent_beats);
+            // Or the patience would fade while such stalls went on.
+            self.forbearance.learn(if silent_beats > MOST_PROMISED_BEATS { silent_beats } else { 0 });
         }
         context.beat >= watch.deaf_until_beat
     }

@@ -38,6 +38,8 @@ pub(super) struct Health {
     in_hand: [(Option<u64>, u64); 2],
     stuck_beats: u64,
     has_probed: bool,
+    /// The longest that it has been held up, by its disk or its kernel, in a spell that would cost a leader its place.
+    spell_beats: Option<u64>,
     kernel_patience: Patience,
     /// As the others were last told.
     told: Option<Trouble>,
@@ -76,7 +78,7 @@ impl Running {
             Some(Trouble::Full)
         } else if let Some((_, trouble)) = failed_lately {
             Some(trouble)
-        } else if self.health.stuck_beats >= self.health.kernel_patience.beats(LEAST_STUCK_BEATS) {
+        } else if self.health.stuck_beats >= self.most_stuck_beats(context) {
             Some(Trouble::Stuck)
         } else if context.has_certificate_expired {
             Some(Trouble::Expired)
@@ -85,8 +87,32 @@ impl Running {
         }
     }
 
+    /// For a leader whose kernel has stopped too.
+    fn least_hung_beats(&self, context: &Context) -> u64 {
+        self.health.disk_patience.beats(LEAST_HUNG_BEATS.max(self.excused_beats(context)))
+    }
+
+    fn most_stuck_beats(&self, context: &Context) -> u64 {
+        self.health.kernel_patience.beats(LEAST_STUCK_BEATS).max(self.forborne_beats(context))
+    }
+
+    /// At each beat. A spell that the leader is allowed to sit out counts too, or patience would fade while they went on.
+    pub(super) fn learn_from_spell(&mut self, context: &Context) {
+        let is_sick = matches!(self.trouble(context), Some(Trouble::Hung | Trouble::Stuck));
+        let least_hung_beats = self.least_hung_beats(context);
+        let (leads, health) = (self.leads(), &mut self.health);
+        let is_waiting_to_read = health.stalled_beats.min(health.stuck_beats) >= least_hung_beats;
+        let beats = health.stalled_beats.max(health.outpaced_beats).max(health.stuck_beats);
+        if !is_sick && !is_waiting_to_read && beats < HUNG_BEATS {
+            self.forbearance.learn(health.spell_beats.take().unwrap_or(0));
+        } else if leads || health.spell_beats.is_some() {
+            health.spell_beats = health.spell_beats.max(Some(beats));
+        }
+    }
+
     pub(super) fn count_stalls(&mut self, context: &Context, beats: u64) {
-        let least_hung_beats = LEAST_HUNG_BEATS.max(self.excused_beats(context));
+        let forborne_beats = if self.leads() { self.forborne_beats(context) } else { 0 };
+        let least_hung_beats = self.least_hung_beats(context).max(forborne_beats);
         let job = context.maintaining_since_us.map(|since_us| (since_us, self.store().progress()));
         let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
         let is_behind = !leads || raft.raft_log.committed > raft.raft_log.persisted;
@@ -113,8 +139,8 @@ impl Running {
             health.has_probed = false;
         }
         let beats = health.stalled_beats.min(health.stuck_beats);
-        health.has_hung |= health.stalled_beats.max(health.outpaced_beats) >= HUNG_BEATS
-            || (leads && beats >= health.disk_patience.beats(least_hung_beats));
+        health.has_hung |= health.stalled_beats.max(health.outpaced_beats) >= HUNG_BEATS.max(forborne_beats)
+            || (leads && beats >= least_hung_beats);
         // A kernel that waits for a read writes nothing, so there would be no sync to compare.
         if health.stuck_beats >= PROBE_BEATS && self.tickets.is_some() && !health.has_probed {
             health.has_probed = true;

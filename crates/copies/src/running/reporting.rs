@@ -86,6 +86,7 @@ impl Running {
                 record_age: self.freshness.age(context.now_us),
                 digest: self.history.guarded_since().and(store.digest_at(store.last().index)),
                 has_stayed_up: context.has_stayed_up,
+                stalls: self.forbearance.seen(),
             }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));

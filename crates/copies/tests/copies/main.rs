@@ -14,4 +14,5 @@ mod sites;
 mod slow_disks;
 mod threads;
 mod thrift;
+mod turns;
 mod world;

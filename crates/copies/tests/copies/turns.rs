@@ -1,0 +1,66 @@
+//! Machines that stall in turn move the lead a few times, and then no more.
+
+use crate::world::World;
+
+type Stall = fn(&mut World, u64);
+
+const PAUSE: Stall = |world, copy| world.stall(copy, 400);
+const SLOW_SYNC: Stall = |world, copy| hang(world, copy, 2300, false);
+const SLOW_READ: Stall = |world, copy| hang(world, copy, 900, true);
+
+fn hang(world: &mut World, copy: u64, ms: u64, stops_kernel: bool) {
+    let machine = world.machine(copy);
+    (machine.disk_hangs, machine.kernel_hangs) = (true, stops_kernel);
+    world.run_ms(ms);
+    let machine = world.machine(copy);
+    (machine.disk_hangs, machine.kernel_hangs) = (false, false);
+}
+
+/// Returns how many terms they cost.
+fn take_turns(world: &mut World, stall: Stall, rounds: u64) -> u64 {
+    let term = world.status(1).term;
+    for turn in 0..3 * rounds {
+        world.run_ms(1500);
+        stall(world, 1 + turn % 3);
+    }
+    world.run_ms(1500);
+    world.status(1).term - term
+}
+
+#[test]
+fn pauses_slow_syncs_and_slow_reads_in_turn_cause_a_few_moves_and_then_none() {
+    for (seed, stall) in (0..6).zip([PAUSE, SLOW_SYNC, SLOW_READ].repeat(2)) {
+        let mut world = World::with_seed(seed);
+        let moves = [1, 20].map(|rounds| take_turns(&mut world, stall, rounds));
+        assert!(moves[0] <= 3 && moves[1] == 0, "seed {seed}: {moves:?}");
+    }
+}
+
+#[test]
+fn after_any_of_those_a_dead_or_cut_off_leader_is_replaced_as_soon_as_an_idle_one() {
+    for (seed, stall) in (0..12).zip([PAUSE, SLOW_SYNC, SLOW_READ].repeat(4)) {
+        let mut world = World::with_seed(seed);
+        take_turns(&mut world, stall, 2);
+        let old = world.leader();
+        if seed % 2 == 0 {
+            world.power_off(old)
+        } else {
+            world.isolate(old)
+        }
+        let ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
+        assert!(ms <= 600, "seed {seed}: {ms} ms");
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_for_good_still_loses_the_lead_and_patience_fades() {
+    for (calm_ms, most_ms) in [(0, 6100), (120_000, 2100)] {
+        let mut world = World::with_seed(1);
+        take_turns(&mut world, SLOW_SYNC, 2);
+        world.run_ms(calm_ms);
+        let old = world.leader();
+        world.machine(old).disk_hangs = true;
+        let ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
+        assert!(ms <= most_ms, "{ms} ms");
+    }
+}
