@@ -107,6 +107,11 @@ pub enum Event {
         kernel: usize,
         took_s: f64,
     },
+    /// Of a kernel's lead, during the load and the drain.
+    Moves {
+        kernel: usize,
+        count: u64,
+    },
     FailedWrites {
         kernel: usize,
         count: u64,

@@ -185,6 +185,7 @@ fn resources(run: &Run, report: &mut Report) -> Vec<Option<f64>> {
         match event {
             Event::Probe { sync_p99_ms } => raise(&mut report.sync_p99_ms.0, *sync_p99_ms),
             Event::Restart { took_s, .. } => raise(&mut report.restart_s.0, *took_s),
+            Event::Moves { count, .. } => raise(&mut report.leader_moves.0, *count as f64),
             Event::FailedWrites { count, .. } => *report.failed_writes.get_or_insert(0) += count,
             Event::Usage { kernel, max_rss_mib, cpu_s } => {
                 rss.get_mut(*kernel).into_iter().for_each(|peak| raise(peak, *max_rss_mib));
@@ -249,6 +250,7 @@ fn limits(run: &Run, report: &mut Report, streams: Vec<StreamWaits>, rss: &[Opti
     limit("commits_after_s", report.commits_after_s, pass.commits_after_s, 0.0);
     limit("max_wait_s", report.max_wait_s, pass.max_wait_s, 0.0);
     limit("restart_s", report.restart_s, pass.restart_s, 0.0);
+    limit("leader_moves", report.leader_moves, pass.leader_moves, 0.0);
     limit("max_refused_pct", report.refused_pct, pass.max_refused_pct, 0.0);
     let peak = |wanted: &dyn Fn(usize) -> bool| {
         Figure(

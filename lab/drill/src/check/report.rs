@@ -107,6 +107,8 @@ pub struct Report {
     pub faults: Vec<Aftermath>,
     pub phases: Vec<StreamPhase>,
     pub restart_s: Figure,
+    /// The most of any one kernel.
+    pub leader_moves: Figure,
     pub refused_pct: Figure,
     pub max_rss_mib: Figure,
     pub kernel_cpu_s: Figure,
@@ -135,6 +137,7 @@ impl fmt::Display for Report {
         let Self { name, seed, operations, sends_per_s, resolutions_per_s, refused, in_doubt, .. } = self;
         let copies = match self.copies {
             1 => "one copy",
+            2 => "two copies",
             4 => "four copies",
             _ => "three copies",
         };
@@ -153,6 +156,9 @@ impl fmt::Display for Report {
         self.faults.iter().try_for_each(|fault| writeln!(f, "  fault       {fault}"))?;
         writeln!(f, "  kernels     {} s of CPU, at most {} MiB each", self.kernel_cpu_s, self.max_rss_mib)?;
         writeln!(f, "  disk        sync p99 {} ms before the run", self.sync_p99_ms)?;
+        if let Some(count) = self.leader_moves.0 {
+            writeln!(f, "  leaders     at most {count} moves of one kernel's")?;
+        }
         if let Some(count) = self.failed_writes {
             writeln!(f, "  full disks  failed {count} writes")?;
         }

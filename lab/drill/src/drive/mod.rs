@@ -11,6 +11,7 @@ mod faults;
 mod load;
 mod machines;
 mod members;
+mod moves;
 mod recovery;
 mod restarts;
 mod setup;
@@ -167,6 +168,7 @@ async fn phases(
     }
     watch(Phase::Setup, &site.network).await?;
 
+    let terms = moves::terms(site).await;
     site.clock.begin();
     if !resumed {
         site.clock.until_s(0.0).await;
@@ -177,6 +179,7 @@ async fn phases(
     let drained = tokio::time::timeout(patience(time.drain_s), audit::drain(site, faults, load)).await;
     end_phase(site, Phase::Drain, site.clock.now_s() - load_s, drained.is_ok());
     site.record_usage(&before);
+    moves::record(site, &terms).await;
     watch(Phase::Drain, &site.network).await?;
 
     let began = Instant::now();

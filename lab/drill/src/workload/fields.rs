@@ -297,6 +297,7 @@ pub struct Pass {
     pub commits_after_s: Option<f64>,
     pub max_wait_s: Option<f64>,
     pub restart_s: Option<f64>,
+    pub leader_moves: Option<f64>,
     pub max_refused_pct: Option<f64>,
     pub max_rss_mib: Option<f64>,
     pub max_rss_mib_by_group: BTreeMap<String, f64>,
