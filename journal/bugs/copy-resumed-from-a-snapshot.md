@@ -13,4 +13,4 @@
 - **With [four copies](../four-copies.md)** nothing is lost.
 - **Not done:** A copy could doubt itself after any gap in its clock, or beside another's. That misses the run above, and with one machine dead,
   each pause of a second copy would stop the kernel until `copies force-join`.
-- **Test:** `known_issue_a_copy_that_is_resumed_from_a_snapshot_of_its_memory_helps_to_lose_a_record` in crates/copies/tests/copies/rejoining.rs.
+- **Test:** `known_issue_a_copy_that_is_resumed_from_a_snapshot_of_its_memory_helps_to_lose_a_record` in crates/copies/tests/copies/resuming.rs.

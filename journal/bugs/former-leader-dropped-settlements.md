@@ -4,4 +4,4 @@
 - **Cause:** A copy took its own time as leader for a silence, and held that against all that it heard later.
 - **Fix:** A leader notes contact at each tick.
 - **Cost:** None.
-- **Test:** `a_copy_that_leads_again_does_not_take_its_own_tenure_for_a_silence` in crates/copies/tests/copies/operating.rs, seen to fail without the fix.
+- **Test:** `every_hand_over_of_a_rolling_restart_is_measured_even_if_no_record_comes_meanwhile` in crates/copies/tests/copies/dating.rs, which took the place of one that was seen to fail without the fix.

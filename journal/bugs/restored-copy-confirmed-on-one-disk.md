@@ -4,4 +4,4 @@
 - **Cause:** Its kernel must record that it is a backup before others are filled from it, and the tenure that did so went on to serve.
 - **Fix:** That tenure releases nothing, and ends once its boot is committed. The next begins when a second copy votes, or after `force-join`.
 - **Cost:** The outage lasts until the copies are filled.
-- **Test:** `a_restored_copy_confirms_nothing_on_its_disk_alone_unless_the_operator_says_so` in crates/copies/tests/copies/rejoining.rs. It was seen to fail without the fix.
+- **Test:** `a_restored_copy_confirms_nothing_on_its_disk_alone_even_if_it_is_forced_or_its_store_is_opened_again` in crates/copies/tests/copies/rejoining.rs. It was seen to fail without the fix.

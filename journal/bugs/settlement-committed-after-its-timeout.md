@@ -7,5 +7,5 @@
 - **Cost:** One host call in each crank that commits. After a reboot, a move or a restore, settlements that were undecided get `busy`, to be repeated. A wall clock that is set back during a restart, by less than its length, makes spans that much late.
   The escrow's module needs a kernel of 0.7.
 - **Tests:** `a_settlement_does_not_commit_after_an_outage_that_its_kernel_could_not_measure` and its neighbour in vats/settlement/tests/settlement/settling.rs, seen to fail without the fix.
-  `a_new_leader_is_told_how_old_the_last_record_can_be` and `an_open_settlement_commits_after_a_failover_to_a_machine_with_another_clock` show that a quick failover refuses nothing.
+  `a_failover_leaves_no_more_doubt_than_the_time_between_reports_though_the_followers_were_paused` and `an_open_settlement_commits_after_a_failover_to_a_machine_with_another_clock` show that a quick failover refuses nothing.
   The judges of the witness and the drill allow this error during a fault of the escrow's own kernel; the witness also does with copies and a timeout under a second.
