@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{self, FaultKind};
+use crate::record::{self, Fault, FaultKind};
 
 /// A follower knows the age of its leader's last record to within this.
 const NEAR_TIMEOUT_MS: u64 = 1000;
@@ -19,11 +19,13 @@ pub enum Succession {
 }
 
 impl Succession {
-    pub fn of(kind: FaultKind) -> Option<Self> {
+    pub fn of(fault: &Fault) -> Option<Self> {
         use FaultKind::*;
         use record::Compound::*;
-        match kind {
+        match fault.kind {
             Upgrade | Audit | Cut => None,
+            // An upgrade stops the copies of even kernels, and kills those of odd ones.
+            NewProgram if !fault.kernel.is_multiple_of(2) => Some(Self::Blind),
             Stop | TwoRestarts | NewProgram | Compound(HandOver) => Some(Self::Orderly),
             Kill
             | Stutter

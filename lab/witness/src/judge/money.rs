@@ -160,7 +160,7 @@ impl<'a> Settlement<'a> {
             faults.filter(|it| it.kernel == self.home && it.from_ms <= until_ms && from_ms <= it.until_ms);
         if self.record.takeovers.iter().any(|&(kernel, at_ms)| kernel == self.home && was_open(at_ms)) {
             let Ask::Settle { timeout_ms, .. } = self.request.ask else { return false };
-            let successions = Vec::from_iter(faults.filter_map(|it| Succession::of(it.kind)));
+            let successions = Vec::from_iter(faults.filter_map(Succession::of));
             may_be_late(&successions, until_ms - from_ms, timeout_ms)
         } else {
             faults.any(|it| {
