@@ -293,6 +293,8 @@ fn an_arbiter_with_a_new_desk_learns_how_the_deals_that_were_open_have_ended() {
 fn it_says_so_if_the_escrow_has_forgotten_one() {
     let world = World::new();
     let sale @ Sale { kernels: [_, east, _], .. } = Sale::open(&world);
+    // It would be the witness.
+    sale.escrow.disconnect("west").wait().unwrap();
     let backup = world.backup(east);
     let teller = sale.escrow.teller("east", Accounts::all()).wait().unwrap();
     sale.arbiter.open("bell", vec![Leg::new(teller, 1, -50), Leg::new(teller, 1, 50)]).wait().unwrap();

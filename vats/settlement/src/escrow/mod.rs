@@ -128,6 +128,9 @@ pub struct Escrow {
     /// The tries that wait for their ledgers' reports, since a restore.
     #[map(name = "unjudged")]
     unjudged: Map<u64, ()>,
+    /// The open deals that a recovery has found undecided, and in which history.
+    #[map(name = "found_undecided")]
+    found_undecided: Map<u64, u64>,
     /// The ends that the log has given back, until their deals are judged.
     #[map(name = "logged_ends")]
     logged_ends: Map<u64, Bytes>,
@@ -285,6 +288,7 @@ impl Escrow {
             secrets: Map::new(),
             helpers: Map::new(),
             unjudged: Map::new(),
+            found_undecided: Map::new(),
             logged_ends: Map::new(),
             unmarked: Map::new(),
             has_witnesses: Map::new(),

@@ -145,6 +145,9 @@ impl Escrow {
             let is_finished = attempt.is_finished();
             if is_finished {
                 finished.push(*number);
+                if *number <= self.epoch.after {
+                    self.found_undecided.remove(number);
+                }
             }
             if is_finished && !has_outcome {
                 self.tries.remove(number);

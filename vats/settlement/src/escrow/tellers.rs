@@ -113,8 +113,12 @@ impl Escrow {
         }
         let number = self.numbers.get(&Id::of(id).key_of(payer, self.counts.salt));
         let Some(number) = number.filter(|number| *number <= self.epoch.after) else { return false };
-        let pending = self.attempt(number).filter(|it| it.outcome == Outcome::Pending);
-        pending.is_some_and(|it| it.end.is_some() || !self.may_decide(number))
+        let Some(attempt) = self.attempt(number).filter(|it| it.outcome == Outcome::Pending) else {
+            return false;
+        };
+        let has_earlier_end =
+            attempt.end.is_some() && self.found_undecided.get(&number) != Some(incarnation());
+        has_earlier_end || !self.may_decide(number)
     }
 
     pub(super) fn end_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {

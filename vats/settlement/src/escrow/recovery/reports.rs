@@ -377,6 +377,9 @@ impl Escrow {
             terms if is_held && terms.is_early => it.attempt.end_as(End::Committed),
             _ => it.attempt.end_as(End::Dropped),
         }
+        if it.attempt.end.is_none() {
+            self.found_undecided.insert(&it.number, &incarnation());
+        }
         for progress in it.attempt.progress.iter_mut().filter(|_| it.attempt.end.is_some()) {
             if matches!(progress.stage, Stage::Absent | Stage::Revived) {
                 progress.stage = Stage::Unknown;
