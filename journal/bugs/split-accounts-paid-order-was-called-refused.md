@@ -5,4 +5,4 @@
 - **Fix:** Before it refuses, the hub asks the split-off ledger about the ID. If the ID has ended, it answers as for any repeat.
 - **Cost:** Each such refusal waits for that ledger.
 - **Test:** `what_0_6_paid_from_a_split_off_account_is_called_paid_at_a_spare_hub`, which failed before the fix.
-- **Still open:** Independent tests of this fix found that a spare hub with no mandate for the account still refuses, as under 0.6. And an order with that ID on other terms stays queued, or is called refunded at a spare hub, where 0.6 says `id_used`. By reading, the bank asks only its own ledger. No fix was tried for either.
+- **Second fix:** A spare hub with no mandate for the account still refused, and the ID on other terms was queued, or called refunded. The bank believed its own ledger, which calls every ID unused at an account that it lacks. It now asks the keeper through the hub, and the keeper's silence is an error to repeat. `a_spare_hub_with_no_mandate_does_not_disown_what_0_6_paid_from_a_split_off_account` and the test after it failed before that.

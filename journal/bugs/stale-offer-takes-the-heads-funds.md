@@ -1,6 +1,8 @@
-# An offer that waited for its hub takes the funds of the queue's head (open)
-- **Found by:** the last independent check of clients' records.
-- **How it showed:** A payment of the lowest priority committed, and left the highest short.
-- **Cause:** A first offer is sent without a look at the funds, and waits in the outbox while the queue changes.
-- **Fix:** None was tried.
-- **Test:** lab/known/record/01, which is expected to fail.
+# A queued payment took the funds of one with a higher priority
+- **Found by:** the `scheme` load, with failing syncs at the hub, and later at the bank.
+- **How it showed:** An order of 1 was offered from an empty account while the hub was away. One of 1,000 was queued ahead of it, 1,000 came, and the 1 was paid.
+- **Cause:** An offer asked the ledger whether there were funds, and could do so long after it left. Reading found two more ways: a pass went on behind an order that it had passed though a new head had come, and a restored bank chose its next order before it had its log back.
+- **Fix:** No offer leaves until the ledger shows its funds and the queue is whole, and no newcomer is ahead of it. One that has left is the head, and is listed so.
+- **What failed:** With only the check of funds, a short order to a mistyped bank would hold up the queue until its deadline. So the hub vets a short order once, which cannot pay it.
+- **Cost:** A short order from a frozen account, or to a missing one, is now refunded only once it is funded.
+- **Test:** `what_was_queued_while_the_hub_was_away_does_not_take_the_heads_funds` and the three after it in vats/payments/tests/payments/queues.rs.

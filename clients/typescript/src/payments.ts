@@ -8,6 +8,8 @@ export interface Alias {
   account: Integer;
   name: string;
   reveal?: "name" | "name_if_close" | "match" | "nothing";
+  /** The account that has it now, if it is to move. */
+  moved_from?: Integer;
 }
 
 export interface Checked {

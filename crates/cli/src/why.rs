@@ -88,7 +88,7 @@ impl Why {
     }
 }
 
-/// What each escrow has of a settlement with this ID and an outcome, and whether one has it with none.
+/// What each escrow or bank has of a settlement with this ID and an outcome, and whether one has it with none.
 async fn ended(console: &Console, id: &str, payer: Option<&String>) -> Result<(Vec<Value>, bool)> {
     let (mut found, mut is_pending) = (Vec::new(), false);
     for vat in console.admin.vats().await?.iter().filter(|vat| vat.has_evidence) {
@@ -111,7 +111,22 @@ async fn ended(console: &Console, id: &str, payer: Option<&String>) -> Result<(V
     Ok((found, is_pending))
 }
 
+/// A bank has only the long waits of a payment, longest first.
+fn describe_at_bank(payment: &Value, waits: &[Value]) -> Vec<String> {
+    let mut lines =
+        vec![format!("{}, by the bank of account {}.", proof::outcome(payment), payment["account"])];
+    for wait in waits {
+        let [whom, what] = ["whom", "what"].map(|field| wait[field].as_str().unwrap_or_default());
+        lines.push(printable(&format!("  It waited {} ms for {whom} to {what}.", wait["ms"])));
+    }
+    lines.push("The escrow's kernel says how long each ledger took to settle it.".into());
+    lines
+}
+
 fn describe_ended(settlement: &Value) -> Vec<String> {
+    if let Some(waits) = settlement["waits"].as_array() {
+        return describe_at_bank(settlement, waits);
+    }
     let submitted =
         settlement["submitted"].as_u64().map(|ms| format!(" It was submitted at {}.", time(Time(ms))));
     let mut lines = vec![format!("{}.{}", proof::outcome(settlement), submitted.unwrap_or_default())];
@@ -132,6 +147,9 @@ fn describe_ended(settlement: &Value) -> Vec<String> {
             ms.saturating_sub(*began_ms)
         )),
     });
+    if settlement["status"].get("payer").is_some() {
+        lines.push("If a bank sent it, that bank's kernel says what it spent before its submission.".into());
+    }
     lines
 }
 
@@ -182,6 +200,14 @@ fn describe(operator: &Console, promise: &PromiseInfo) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_banks_evidence_names_whom_it_waited_for() {
+        let waits = json!([{ "whom": "south", "what": "look up the alias", "ms": 4000 }]);
+        let evidence =
+            json!({ "status": { "id": "rent", "outcome": "committed" }, "account": 1, "waits": waits });
+        assert_eq!(describe_ended(&evidence)[1], "  It waited 4000 ms for south to look up the alias.");
+    }
 
     #[test]
     fn a_wait_until_never_has_no_deadline() {

@@ -24,6 +24,9 @@ pub struct Alias {
     pub account: u64,
     pub name: String,
     pub reveal: Reveal,
+    /// The account that has it now, if it is to move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved_from: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -96,6 +96,23 @@ async fn answer<T: DeserializeOwned>(whom: &str, within: Duration, call: Promise
     }
 }
 
+/// As [`answer`], but `None` from a vat of version 0.7 that lacks the method.
+async fn answer_if_served<T: DeserializeOwned>(
+    whom: &str,
+    within: Duration,
+    call: Promise<T>,
+) -> Result<Option<T>> {
+    let answer = answer(whom, within, call).await;
+    match call.settled() {
+        Some(Err(error)) if error.code() == Some(Code::NoSuchMethod) => Ok(None),
+        _ => answer.map(Some),
+    }
+}
+
+fn ms_since(began: Moment) -> u64 {
+    Moment::now().0.saturating_sub(began.0)
+}
+
 fn check_text(what: &str, text: &str, most: usize) -> Result<()> {
     ensure!((1..=most).contains(&text.len()), "{what} must be 1 to {most} bytes");
     Ok(())

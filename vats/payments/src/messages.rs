@@ -73,6 +73,8 @@ pub const VOIDED: &str = "voided";
 pub const DECLINED: &str = "request_declined";
 pub const EXPIRED: &str = "expired";
 pub const TIME_IS_UP: &str = "its time is up";
+pub const LEDGER_UNAVAILABLE: &str = "ledger_unavailable";
+pub const TOO_OLD: &str = "too_old";
 pub const PAID_BEFORE: &str = "paid_before";
 pub const REFUNDED_BEFORE: &str = "refunded_before";
 
@@ -107,6 +109,17 @@ pub struct Checked {
     pub name: Option<String>,
 }
 
+/// As [`Checked`], from the hub.
+#[record]
+pub struct Relayed {
+    pub result: Likeness,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// For the payee's bank.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waited_ms: Option<u64>,
+}
+
 /// A request to pay, as the payer's bank gets it.
 #[record]
 #[derive(Clone)]
@@ -126,6 +139,35 @@ pub struct Demand {
     /// The payee's bank has had an answer to it, for this same alias.
     #[serde(default, rename = "is_repeat")]
     pub is_repeat: bool,
+    /// How the payer's bank has split its accounts, which the hub fills in too.
+    #[serde(default, rename = "split")]
+    pub split: Vec<Keeper>,
+}
+
+/// Where a member's accounts are, from `first` up to the next one's.
+#[record]
+#[derive(Clone)]
+pub struct Keeper {
+    pub first: u64,
+    /// `None` for the member's own.
+    pub ledger: Option<String>,
+    pub has_bank: bool,
+}
+
+impl Demand {
+    /// The ledger that keeps an account that was split off, and whether that has a bank.
+    pub fn keeper_of(&self, account: u64) -> Option<(&str, bool)> {
+        let keeper = self.split.iter().rfind(|it| it.first <= account)?;
+        Some((keeper.ledger.as_deref()?, keeper.has_bank))
+    }
+}
+
+/// The data of the error by which a bank passes a request on. To a hub that cannot do that, it is one to repeat.
+#[record]
+pub struct PassedOn {
+    pub code: String,
+    pub repeat: bool,
+    pub split_off_account: u64,
 }
 
 /// All that a payee learns of its request.

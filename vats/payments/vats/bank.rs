@@ -1,8 +1,8 @@
 vatkeep_sdk::export!(vatkeep_payments::bank::run);
 vatkeep_sdk::routine! {
     payments: [pay, pay_row, cancel, return_payment, request, accept, decline],
-    reads: [
+    reads: [evidence,
         address, check_payee, payment, queued, requests, statement, balance_at, currency, follow, window, window_payments,
-        paid_rows, payroll_payers
+        paid_rows, payroll_payers, evidence
     ],
 }

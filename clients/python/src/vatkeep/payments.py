@@ -17,6 +17,7 @@ class _Alias(TypedDict):
 
 class Alias(_Alias, total=False):
     reveal: Literal["name", "name_if_close", "match", "nothing"]
+    moved_from: int
 
 
 class _Checked(TypedDict):

@@ -72,6 +72,7 @@ pub async fn install(network: &Network) -> Result<String> {
                 account,
                 name: name.into(),
                 reveal: Reveal::default(),
+                moved_from: None,
             };
             bank.set_aliases(&Vec::from_iter((1..).zip(holders).map(alias))).await?;
             ledger.open_accounts(1, ACCOUNTS, OPENING_BALANCE).await?;

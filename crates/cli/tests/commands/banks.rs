@@ -144,7 +144,7 @@ async fn another_account_pays_no_row_that_was_refunded_or_whose_alias_has_moved(
     north.put("wages.csv", "to,bank,account,amount\ndi@south,,,5\n,south,30,5\n");
     for (payer, holder, control) in [(3, 31, "freeze"), (4, 32, "unfreeze")] {
         south.ok(format_args!("call ledger {control} 30")).await;
-        let alias = json!({ "alias": "di", "account": holder, "name": "Di" });
+        let alias = json!({ "alias": "di", "account": holder, "name": "Di", "moved_from": 31 });
         south.ok(format_args!("call bank set_aliases '[{alias}]'")).await;
         let ran = north.run(format_args!("payroll bank wages.csv --account {payer} --id august --yes")).await;
         assert_eq!(json!(ran.code), 1, "{}", ran.out);

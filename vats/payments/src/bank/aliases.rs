@@ -1,17 +1,20 @@
 //! Accounts' names in text, and the check of a payee's name. Both stay at the payee's bank.
 
+use std::collections::BTreeMap;
+
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Note, RELAYED, THE_HUB, switch};
+use super::{Bank, Note, OrderKey, RELAYED, THE_HUB, switch, waits};
 use crate::{
-    MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, answer, check_text, companion,
+    MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, answer, check_text, companion, for_now,
     hub::SwitchCalls,
-    messages::{Checked, Likeness, Side},
-    refusal,
+    messages::{Checked, Likeness, Relayed, Side},
+    ms_since, refusal,
 };
 
+const TAKEN: &str = "alias_taken";
 const MOST_AT_ONCE: usize = 1000;
 /// The share of a name's letters that a close match has right.
 const CLOSE: f64 = 0.8;
@@ -39,15 +42,29 @@ pub struct Alias {
     pub name: String,
     #[serde(default)]
     pub reveal: Reveal,
+    /// The account that it is to be moved from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved_from: Option<u64>,
 }
 
 #[record]
+#[derive(Clone)]
 pub(crate) struct Holder(pub(super) u64, String, Reveal);
 
-impl Alias {
-    pub(super) fn into_change(self) -> Result<(String, Option<Holder>)> {
-        check_text("a name", &self.name, MAX_TEXT_BYTES)?;
-        Ok((self.alias, Some(Holder(self.account, self.name, self.reveal))))
+/// A row of a load. The log keeps it by position, and takes a thousand in one crank, which has no fuel to spell them.
+#[record]
+#[derive(Clone)]
+pub(crate) struct Row {
+    key: String,
+    /// Its plainest spelling, unless that is the key.
+    plain: Option<String>,
+    holder: Holder,
+    moved_from: Option<u64>,
+}
+
+impl Row {
+    fn spelling(&self) -> &str {
+        self.plain.as_ref().unwrap_or(&self.key)
     }
 }
 
@@ -128,13 +145,17 @@ impl Holder {
 impl Bank {
     /// With no holder, it is removed.
     pub(super) fn set_alias(&mut self, key: &str, holder: Option<&Holder>) {
+        self.set_holder(key, holder);
+        self.index_spelling(key);
+    }
+
+    fn set_holder(&mut self, key: &str, holder: Option<&Holder>) {
         if let Some(former) =
             self.aliases.remove(key).filter(|it| holder.is_none_or(|holder| holder.0 != it.0))
         {
             self.former_holders.insert(&(key.to_owned(), former.0), &());
         }
         holder.inspect(|holder| self.aliases.insert(key, holder));
-        self.index_spelling(key);
     }
 
     fn index_spelling(&mut self, key: &str) {
@@ -164,10 +185,90 @@ impl Bank {
         };
         let key = key(alias)?;
         let Some(plain) = spelling(&key).filter(|_| !was_set(&key)) else { return Ok(key) };
-        let others = self.spellings.iter_from(&(plain.clone(), String::new()));
-        let others = others.map_while(|((its, key), ())| (its == plain).then_some(key));
-        let found = Vec::from_iter(others.chain([plain.clone()]).filter(was_set).take(2));
+        let found = Vec::from_iter(self.keys_spelt(&plain).filter(was_set).take(2));
         Ok(found.try_into().map_or(key, |[only]: [String; 1]| only))
+    }
+
+    /// Every key that may have this plainest spelling.
+    fn keys_spelt(&self, plain: &str) -> impl Iterator<Item = String> {
+        let others = self.spellings.iter_from(&(plain.to_owned(), String::new()));
+        let others = others.map_while(move |((its, key), ())| (its == plain).then_some(key));
+        others.chain([plain.to_owned()])
+    }
+
+    fn row_of(&self, Alias { alias, account, name, reveal, moved_from }: &Alias) -> Result<Row> {
+        check_text("a name", name, MAX_TEXT_BYTES)?;
+        let own = key(alias)?;
+        let plain = spelling(&own);
+        // Another composition of the same letters is no second alias.
+        let is_meant = |it: &String| *it != own && self.aliases.contains(it) && it.nfc().eq(own.nfc());
+        let other = plain
+            .as_ref()
+            .filter(|_| !self.aliases.contains(&own))
+            .and_then(|plain| self.keys_spelt(plain).find(is_meant));
+        let key = other.unwrap_or(own);
+        let holder = Holder(*account, name.clone(), *reveal);
+        Ok(Row { plain: plain.filter(|it| *it != key), key, holder, moved_from: *moved_from })
+    }
+
+    /// The aliases that a payer could take for this row's, with their accounts.
+    fn look_alikes(&self, row: &Row) -> Vec<(String, u64)> {
+        let mut keys = Vec::from_iter(self.keys_spelt(row.spelling()));
+        if !keys.contains(&row.key) {
+            keys.push(row.key.clone());
+        }
+        let with_account = |key: String| self.aliases.get(&key).map(|holder| (key, holder.0));
+        keys.into_iter().filter_map(with_account).collect()
+    }
+
+    /// Says why a load must be refused, if it would let one alias lead to two accounts, or move one unasked.
+    fn find_clash(&self, rows: &[Row]) -> Option<String> {
+        let mut earlier = BTreeMap::new();
+        for (place, row @ Row { key, holder: Holder(account, ..), moved_from, .. }) in rows.iter().enumerate()
+        {
+            let held = self.look_alikes(row);
+            // Earlier versions let look-alikes lead to two accounts, and such a pair may be loaded again.
+            let is_in_force = held.contains(&(key.clone(), *account));
+            let rival = held.iter().find(|(_, its)| its != account && Some(*its) != *moved_from);
+            if let Some((_, rival)) = rival.filter(|_| !is_in_force) {
+                return Some(format!(
+                    "row {place}: `{key}` leads to account {rival}; to move it, give `moved_from`. No alias was set"
+                ));
+            }
+            let twins: &mut BTreeMap<u64, (usize, bool)> = earlier.entry(row.spelling()).or_default();
+            let twin = twins
+                .iter()
+                .find(|(its, (_, was_in_force))| *its != account && !(is_in_force && *was_in_force));
+            if let Some((_, (first, _))) = twin {
+                return Some(format!(
+                    "rows {first} and {place} give `{key}` to two accounts, since case and spaces do not count. No alias was set"
+                ));
+            }
+            twins.entry(*account).or_insert((place, true)).1 &= is_in_force;
+        }
+        None
+    }
+
+    /// A load is judged at its place in the log, so one of two that race is refused, and the same one after a restore.
+    pub(super) fn take_load(&mut self, load: u64, rows: &[Row]) {
+        if let Some(clash) = self.find_clash(rows) {
+            return self.refused_loads.insert(&load, &clash);
+        }
+        let mut moving = BTreeMap::new();
+        for row in rows.iter().filter(|row| row.moved_from.is_some()) {
+            let others = self
+                .look_alikes(row)
+                .into_iter()
+                .filter(|it| it.0 != row.key && Some(it.1) == row.moved_from);
+            moving.extend(others.map(|(key, _)| (key, &row.holder)));
+        }
+        moving.iter().for_each(|(key, holder)| self.set_holder(key, Some(holder)));
+        for Row { key, plain, holder, .. } in rows {
+            self.set_holder(key, Some(holder));
+            if let Some(plain) = plain {
+                self.spellings.insert(&(plain.clone(), key.clone()), &());
+            }
+        }
     }
 
     pub(super) fn has_had(&self, account: u64, alias: &str) -> Result<bool> {
@@ -182,22 +283,32 @@ impl Bank {
     }
 }
 
-pub(super) async fn change(bank: Ref<Bank>, changes: Vec<(String, Option<Holder>)>) -> Result<()> {
-    ensure!(changes.len() <= MOST_AT_ONCE, "change at most {MOST_AT_ONCE} aliases in one call");
-    // A bank may keep `weiß` apart from `weiss`, so only another composition of the same letters is taken to mean either.
-    let is_same = |one: &str, other: &str| one.nfc().eq(other.nfc());
-    let keys = bank.read(|bank| {
-        let key_of = |(alias, holder): &(String, Option<Holder>)| {
-            let (own, meant) = (key(alias)?, bank.key_of(alias)?);
-            Ok(if holder.is_none() || is_same(&own, &meant) { meant } else { own })
-        };
-        changes.iter().map(key_of).collect::<Result<Vec<_>>>()
-    })?;
-    companion::note(
-        bank,
-        &Note::Aliases(keys.into_iter().zip(changes).map(|(key, it)| (key, it.1)).collect()),
-    )
-    .await
+pub(super) async fn load(bank: Ref<Bank>, aliases: &[Alias]) -> Result<()> {
+    ensure!(aliases.len() <= MOST_AT_ONCE, "set at most {MOST_AT_ONCE} aliases in one call");
+    // A restored ledger with no directory takes changes before it shows any.
+    let informed = companion::be_informed(bank).await;
+    let mut rows = Vec::new();
+    for slice in aliases.chunks(SLICE_ROWS) {
+        rows.extend(bank.read(|bank| slice.iter().map(|it| bank.row_of(it)).collect::<Result<Vec<_>>>())?);
+        if aliases.len() > SLICE_ROWS {
+            sleep(Duration::ZERO).await;
+        }
+    }
+    if let Some(clash) = bank.read(|bank| bank.find_clash(&rows)) {
+        informed.map_err(|_| for_now("unavailable", format_args!("by the bank's backup, {clash}")))?;
+        return Err(refusal(TAKEN, clash));
+    }
+    let load = random();
+    companion::note(bank, &Note::Load(load, rows)).await?;
+    bank.read(|bank| bank.refused_loads.get(&load)).map_or(Ok(()), |clash| Err(refusal(TAKEN, clash)))
+}
+
+pub(super) async fn remove(bank: Ref<Bank>, aliases: &[String]) -> Result<()> {
+    ensure!(aliases.len() <= MOST_AT_ONCE, "remove at most {MOST_AT_ONCE} aliases in one call");
+    let keys =
+        bank.read(|bank| aliases.iter().map(|alias| bank.key_of(alias)).collect::<Result<Vec<_>>>())?;
+    let changes = Vec::from_iter(keys.into_iter().map(|key| (key, None)));
+    companion::note(bank, &Note::Aliases(changes)).await
 }
 
 /// The alias and the bank.
@@ -208,11 +319,29 @@ pub(super) fn split(address: &str) -> Result<(&str, &str)> {
     Ok((alias, bank.trim()))
 }
 
-pub(super) async fn look_up(bank: Ref<Bank>, to: &str, name: Option<&str>) -> Result<(Side, Checked)> {
+/// If it is slow, that is noted of the order that it is for.
+pub(super) async fn look_up(
+    bank: Ref<Bank>,
+    to: &str,
+    name: Option<&str>,
+    order: Option<&OrderKey>,
+) -> Result<(Side, Checked)> {
     let (alias, ledger) = split(to)?;
+    let began = Moment::now();
     let asked = switch(bank).await?.with_expiry(PATIENCE).find(ledger, alias, name.map(str::to_owned));
-    let (account, checked) = answer(THE_HUB, RELAYED, asked).await?;
-    Ok((Side { ledger: ledger.to_owned(), account }, checked))
+    let (account, Relayed { result, name, waited_ms }) = answer(THE_HUB, RELAYED, asked).await?;
+    if let Some(key) = order {
+        let banks_ms = waited_ms.unwrap_or(0);
+        waits::note(bank, key, ledger, "look up the alias", banks_ms);
+        waits::note(
+            bank,
+            key,
+            THE_HUB,
+            "relay the alias's look-up",
+            ms_since(began).saturating_sub(banks_ms),
+        );
+    }
+    Ok((Side { ledger: ledger.to_owned(), account }, Checked { result, name }))
 }
 
 pub(super) fn are_same(one: &str, other: &str) -> bool {

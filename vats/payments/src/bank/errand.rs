@@ -3,7 +3,10 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, log, queue::Service, requests};
+use super::{
+    Bank, Kept, log, requests,
+    service::{self, Service},
+};
 use crate::{RequestState, SLICE_ROWS};
 
 const FIRST_CHASE: Duration = Duration::from_secs(60);
@@ -34,6 +37,10 @@ impl Bank {
         errand.wake_at_group_end();
     }
 
+    pub(super) fn is_errand_of(&self, account: u64, errand: Ref<Errand>) -> bool {
+        self.errands.get(&Task::Serve(Service::of(account)).subject()).is_none_or(|it| it == errand)
+    }
+
     /// Begins a slice of the errands that the bank's state calls for. Returns whether none was left.
     pub(super) fn revive_errands(&mut self, this: Ref<Self>) -> bool {
         let Some((account, request)) = self.reviving.take() else { return true };
@@ -44,6 +51,7 @@ impl Bank {
         for account in &accounts {
             // The one that it replaces ends when it is woken.
             self.nudge(*account);
+            self.offers.remove(account);
             self.begin_errand(this, Task::Serve(Service::of(*account)));
         }
         for (id, _) in requests.iter().filter(|(_, it)| it.state == RequestState::Open) {
@@ -64,6 +72,11 @@ pub struct Errand {
 
 #[methods]
 impl Errand {
+    /// It is a call of its own, so that the errand can go on while it is slow.
+    pub async fn offer(this: Ref<Self>, kept: Kept) -> Result<()> {
+        service::offer(this.read(|errand| errand.bank), &kept).await
+    }
+
     #[on_group_end]
     async fn step(this: Ref<Self>) {
         let (bank, task) = this.read(|errand| (errand.bank, errand.task.clone()));
@@ -72,7 +85,7 @@ impl Errand {
             return;
         }
         let next = match task {
-            Task::Serve(service) => service.step(bank).await.map(Task::Serve),
+            Task::Serve(service) => service.step(bank, this).await.map(Task::Serve),
             Task::Chase(id, count) => {
                 sleep((FIRST_CHASE * (1 << count.min(6))).min(RAREST_CHASE)).await;
                 requests::chase(bank, &id).await.then(|| Task::Chase(id, count + 1))

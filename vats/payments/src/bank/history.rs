@@ -291,6 +291,10 @@ impl History {
         lines.filter(is_wanted).take(MOST_LEGS).collect()
     }
 
+    pub(super) fn is_from_0_6(&self, line: &Line) -> bool {
+        line.id.clone().is_some_and(|id| self.by_id.contains(&(id, line.account, line.number)))
+    }
+
     /// The credit that version 0.6 filed for one of this bank's requests, under any name that the bank has had.
     pub(super) fn earlier_line_of_request(&self, id: &str, account: u64) -> Option<Line> {
         use super::requests::{PREFIX, parts};

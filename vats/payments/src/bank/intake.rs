@@ -3,8 +3,8 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases, log,
-    orders::{other_terms, outwait, paid_and_pruned, paid_before, refunded_before, send},
+    Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases, funds_if_any, log,
+    orders::{self, other_terms, outwait, paid_and_pruned, paid_before, refunded_before, send},
     requests, returns,
     sendings::{IdState, await_id, prospect},
 };
@@ -60,7 +60,7 @@ impl Order {
     }
 }
 
-async fn resolve(bank: Ref<Bank>, Order { to, name, .. }: &Order) -> Result<Side> {
+async fn resolve(bank: Ref<Bank>, order @ Order { to, name, .. }: &Order) -> Result<Side> {
     let to = match to {
         Payee::Alias(to) => to,
         Payee::Account { ledger, account } => {
@@ -68,7 +68,7 @@ async fn resolve(bank: Ref<Bank>, Order { to, name, .. }: &Order) -> Result<Side
             return Ok(Side { ledger: ledger.clone(), account: *account });
         }
     };
-    let (payee, checked) = aliases::look_up(bank, to, name.as_deref()).await?;
+    let (payee, checked) = aliases::look_up(bank, to, name.as_deref(), Some(&order.key())).await?;
     let Some(name) = name.as_ref().filter(|_| checked.result != Likeness::Match) else { return Ok(payee) };
     Err(match (checked.result, checked.name) {
         (Likeness::Unchecked, _) => {
@@ -121,14 +121,20 @@ pub(super) async fn receive(
     let (key, until) = (&order.key(), Moment::now() + ARRIVAL);
     this.update(|bank| bank.arriving.insert(key, &(bank.arriving.get(key).map_or(1, |it| it.0 + 1), until)));
     let answer = take(Arrival(until)).await;
+    let has_failed = answer.is_err();
     this.update(|bank| {
         if let Some((calls @ 2.., until)) = bank.arriving.remove(key) {
             bank.arriving.insert(key, &(calls - 1, until));
+        } else if has_failed && !bank.orders.contains(key) {
+            bank.waits.remove(key);
         }
     });
     let error = match answer {
         Ok(paid @ Payment { outcome: Outcome::Committed, .. }) => return Ok(paid),
-        Ok(payment) => return log::recorded(this, &[log::of_order(key)]).await.map(|()| payment),
+        Ok(payment) => {
+            log::recorded(this, &[log::of_order(key)]).await?;
+            return orders::with_known_terms(payment).await;
+        }
         Err(error) => error,
     };
     // An error takes back its own crank.
@@ -158,8 +164,10 @@ pub(super) async fn pay(this: Ref<Bank>, order: &Order, arrival: Arrival) -> Res
     }
     let mut kept = draft(this, order).await?;
     order.queue.map(|it| super::queue::check_deadline(it.deadline)).transpose()?;
-    let may_queue =
-        order.queue.is_some() && matches!(await_id(this, key).await?, IdState::Unused | IdState::Held);
+    // For an account that the ledger lacks, the hub says at once what is wrong.
+    let may_queue = order.queue.is_some()
+        && matches!(await_id(this, key).await?, IdState::Unused | IdState::Held)
+        && funds_if_any(this, order.account).await?.is_some();
     arrival.check()?;
     let (repeat, ended, is_voided) =
         this.read(|bank| (bank.repeat_of(order), bank.known_outcome(key), bank.voided.contains(key)));

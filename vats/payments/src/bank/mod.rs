@@ -15,7 +15,9 @@ mod requests;
 mod returns;
 mod review;
 mod sendings;
+mod service;
 mod survey;
+mod waits;
 
 use aliases::Holder;
 pub use aliases::{Alias, Reveal};
@@ -33,12 +35,14 @@ pub use returns::Return;
 pub(crate) use sendings::IdState;
 use survey::Surveyor;
 use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
+pub use waits::Evidence;
 
 use crate::{
     MAX_ID_BYTES, PATIENCE, Page, SLICE_ROWS, answer, check_address, check_text,
     companion::{self, Companion, Place, Reading, be_informed, catch_up},
     hub::{self, Netted, Switch, SwitchCalls, Window},
-    messages::{Checked, Demand, Mode, Outcome, RequestState},
+    is_lasting,
+    messages::{Checked, Demand, Mode, Outcome, RequestState, Side},
     refusal,
 };
 
@@ -126,6 +130,21 @@ pub struct Bank {
     /// The latest of each hub.
     #[map(name = "surveys")]
     surveys: Map<String, survey::Survey>,
+    /// Why each load of aliases that lost a race was refused.
+    #[map(name = "refused_loads")]
+    refused_loads: Map<u64, String>,
+    /// The order that each account's errand is offering.
+    #[map(name = "offers")]
+    offers: Map<u64, service::Offer>,
+    /// The first turn of those that have joined each account's queue since its errand last looked.
+    #[map(name = "newcomers")]
+    newcomers: Map<u64, Turn>,
+    /// The split-off account that each request was passed on to. It is kept for ever.
+    #[map(name = "passed_on")]
+    passed_on: Map<String, u64>,
+    /// The long ones of each order.
+    #[map(name = "waits")]
+    waits: Map<OrderKey, Vec<waits::Wait>>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -155,6 +174,10 @@ pub(crate) enum Note {
     /// With its author.
     State(u64, log::State),
     FirstName((String, String), String),
+    /// Under a random number.
+    Load(u64, Vec<aliases::Row>),
+    /// A request, and the split-off account that it is for.
+    PassedOn(String, u64),
 }
 
 impl Companion for Bank {
@@ -176,6 +199,8 @@ impl Companion for Bank {
             Note::Aliases(changes) => {
                 changes.iter().for_each(|(alias, holder)| self.set_alias(alias, holder.as_ref()))
             }
+            Note::Load(load, rows) => self.take_load(load, &rows),
+            Note::PassedOn(id, account) => self.passed_on.insert(&id, &account),
             Note::Void(key) => {
                 self.voided.insert(&key, &());
                 self.nudge(key.0);
@@ -230,7 +255,7 @@ fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
             Restart::new("follow", args)
         }
         "pay" => match args.take::<Order>("order")? {
-            order if payrolls::may_be_row(&order) => Restart::new("resume_row", (order,)),
+            order if payrolls::may_be_row(&order) => Restart::new("pay", (order,)),
             _ => return Ok(None),
         },
         "request" => Restart::new("request", (args.take::<Request>("request")?,)),
@@ -292,6 +317,11 @@ impl Vat for Bank {
             payroll_payers: Map::new(),
             surveys: Map::new(),
             payroll_ledgers: Map::new(),
+            refused_loads: Map::new(),
+            offers: Map::new(),
+            passed_on: Map::new(),
+            waits: Map::new(),
+            newcomers: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
         this.wake_at_group_end();
@@ -335,22 +365,27 @@ impl Bank {
         companion::note(this, &Note::Join(hub)).await
     }
 
+    /// Sets all or none. An alias that leads to another account moves only if its row names that.
     pub async fn set_aliases(this: Ref<Self>, aliases: Vec<Alias>) -> Result<()> {
-        aliases::change(this, aliases.into_iter().map(Alias::into_change).collect::<Result<_>>()?).await
+        aliases::load(this, &aliases).await
     }
 
     pub async fn remove_aliases(this: Ref<Self>, aliases: Vec<String>) -> Result<()> {
-        aliases::change(this, aliases.into_iter().map(|alias| (alias, None)).collect()).await
+        aliases::remove(this, &aliases).await
     }
 
     /// Asks the bank of `ALIAS@BANK` whether that is this name's.
     pub async fn check_payee(this: Ref<Self>, to: String, name: Option<String>) -> Result<Checked> {
-        Ok(aliases::look_up(this, &to, name.as_deref()).await?.1)
+        Ok(aliases::look_up(this, &to, name.as_deref(), None).await?.1)
     }
 
     /// Answers with the outcome, or once the directory has an order for the queue. It may be repeated.
     pub async fn pay(this: Ref<Self>, order: Order) -> Result<Payment> {
-        intake::receive(this, &order, async |arrival| intake::pay(this, &order, arrival).await).await
+        let take = async |arrival| match payrolls::may_be_row(&order) {
+            true => payrolls::pay_plainly(this, &order, arrival).await,
+            false => intake::pay(this, &order, arrival).await,
+        };
+        intake::receive(this, &order, take).await
     }
 
     /// As `pay`, for a row of a payroll. If that has paid the payee before, on any terms, this gives that payment.
@@ -363,11 +398,6 @@ impl Bank {
         let others = &others.unwrap_or_default();
         intake::receive(this, &order, async |arrival| payrolls::pay(this, &order, others, arrival).await)
             .await
-    }
-
-    /// Takes over a `pay`, by which version 0.6 sends a row.
-    async fn resume_row(this: Ref<Self>, order: Order) -> Result<Payment> {
-        intake::receive(this, &order, async |arrival| payrolls::resume(this, &order, arrival).await).await
     }
 
     /// The accounts that have sent rows of a payroll.
@@ -393,7 +423,15 @@ impl Bank {
         check_text("an ID", &key.1, MAX_ID_BYTES)?;
         payrolls::probe(this, key).await;
         let payment = orders::show(this, key, wait == Some(true)).await?;
-        log::recorded(this, &[log::of_order(key)]).await.map(|()| payment)
+        log::recorded(this, &[log::of_order(key)]).await?;
+        let Some(payment) = payment else { return Ok(None) };
+        orders::with_known_terms(payment).await.map(Some)
+    }
+
+    /// What a payment waited for here, if it was slow. Only the payer's account counts, since a bank has one ledger.
+    pub fn evidence(&self, id: String, payer: Option<Side>) -> Option<Evidence> {
+        let account = payer.filter(|_| id.len() <= MAX_ID_BYTES)?.account;
+        self.evidence_of(&(account, id))
     }
 
     /// An account's queue, in the order in which it is paid.
@@ -413,11 +451,11 @@ impl Bank {
         if payment.outcome == Outcome::Refunded {
             companion::note(this, &Note::Void(payment.key())).await?;
         }
-        Ok(payment)
+        orders::with_known_terms(payment).await
     }
 
     pub async fn return_payment(this: Ref<Self>, terms: Return) -> Result<Payment> {
-        returns::make(this, &terms).await
+        orders::with_known_terms(returns::make(this, &terms).await?).await
     }
 
     /// Answers once the payer's bank has it. A repeat asks that bank how it stands.
@@ -583,6 +621,14 @@ async fn funds(bank: Ref<Bank>, account: u64) -> Result<Funds> {
     answer(THE_LEDGER, PATIENCE, bank.read(|bank| bank.place.party).call("balance", (account,))).await
 }
 
+/// `None` if the ledger lacks the account.
+async fn funds_if_any(bank: Ref<Bank>, account: u64) -> Result<Option<Funds>> {
+    match funds(bank, account).await {
+        Err(error) if is_lasting(&error) => Ok(None),
+        answer => answer.map(Some),
+    }
+}
+
 async fn switch(bank: Ref<Bank>) -> Result<Ref<Switch>> {
     be_informed(bank).await?;
     let address = bank.read(|bank| bank.hub.clone()).ok_or(NO_HUB)?;
@@ -618,7 +664,17 @@ impl Counter {
     }
 
     pub async fn present(this: Ref<Self>, from: String, demand: Demand) -> Result<RequestState> {
-        requests::receive(called_by_hub(this).await?, &from, &demand).await
+        requests::receive(called_by_hub(this).await?, &from, &demand, None).await
+    }
+
+    /// For a request whose alias is at the bank that this one's ledger was split off from.
+    pub async fn present_to(
+        this: Ref<Self>,
+        from: String,
+        account: u64,
+        demand: Demand,
+    ) -> Result<RequestState> {
+        requests::receive(called_by_hub(this).await?, &from, &demand, Some(account)).await
     }
 
     pub async fn prompt(this: Ref<Self>, id: String) -> Result<()> {

@@ -6,6 +6,7 @@ use vatkeep_sdk::{granted, prelude::*};
 use super::{
     Bank, Line, NO_HUB, THE_HUB, log,
     sendings::{IdState, id_state, prospect},
+    waits,
 };
 use crate::{
     MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Refusal, answer, check_text,
@@ -14,10 +15,10 @@ use crate::{
     hub::{self, Switch, SwitchCalls},
     is_lasting,
     messages::{
-        DECLINED, EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer,
-        VOIDED,
+        DECLINED, EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, TOO_OLD,
+        Transfer, VOIDED,
     },
-    refusal, under_way,
+    ms_since, refusal, under_way,
 };
 
 /// Longer than the hub gives a settlement.
@@ -125,7 +126,7 @@ impl Payment {
 
 #[record(compact)]
 #[derive(Clone)]
-pub(super) struct Kept {
+pub struct Kept {
     pub payment: Payment,
     /// As the order named its payee. An alias may have moved since.
     pub alias: Option<String>,
@@ -154,7 +155,21 @@ pub(super) fn refunded_before(id: &str) -> Error {
 }
 
 pub(super) fn paid_and_pruned(id: &str) -> Error {
-    refusal(PAID_BEFORE, format!("`{id}` has been paid, on terms that have since been pruned"))
+    refusal(
+        PAID_BEFORE,
+        format!("`{id}` has been paid, on terms that have been pruned, or that another bank has"),
+    )
+}
+
+/// What is stored of an order that found its ID refunded may be only a repeat's terms, unless it was open before.
+pub(super) async fn with_known_terms(payment: Payment) -> Result<Payment> {
+    let is_guess = payment.code.as_deref() == Some(REFUNDED_BEFORE) && payment.deadline.is_none();
+    if !is_guess {
+        return Ok(payment);
+    }
+    // An error takes back its own crank.
+    sleep(Duration::ZERO).await;
+    Err(refunded_before(&payment.id))
 }
 
 impl Bank {
@@ -234,6 +249,7 @@ impl Bank {
             self.orders.remove(key);
             self.unrecorded.remove(&log::of_order(key));
             self.sendings.remove(key);
+            self.waits.remove(key);
         }
     }
 
@@ -272,7 +288,10 @@ impl Bank {
 pub(super) async fn send(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<Payment> {
     be_informed(bank).await?;
     let key = &kept.payment.key();
-    let status = match answer(THE_HUB, SETTLING, bank.update(|bank| bank.dispatch(kept, mode))?).await {
+    let began = Moment::now();
+    let answer = answer(THE_HUB, SETTLING, bank.update(|bank| bank.dispatch(kept, mode))?).await;
+    waits::note(bank, key, THE_HUB, "settle it", ms_since(began));
+    let status = match answer {
         Ok(status) => status,
         Err(error) => {
             if kept.payment.outcome == Outcome::Pending {
@@ -356,18 +375,17 @@ pub(super) async fn outwait(code: &str, attempt: impl AsyncFn() -> Result<Paymen
 }
 
 async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: Mode) -> Result<Payment> {
-    let (payment, state) = look_up(bank, key).await?;
+    let (payment, _) = look_up(bank, key).await?;
     if let Some(payment) = payment.filter(|it| it.outcome.is_final()) {
         return Ok(payment);
     }
-    let kept = bank.read(|bank| bank.order(key)).ok_or_else(|| match state {
-        IdState::Paid => paid_and_pruned(id),
-        IdState::Refunded => refunded_before(id),
-        _ => refusal("no_payment", format!("account {account} has no payment or request `{id}`")),
-    })?;
+    let unknown = || refusal("no_payment", format!("account {account} has no payment or request `{id}`"));
+    let kept = bank.read(|bank| bank.order(key)).ok_or_else(unknown)?;
     match send(bank, &kept, mode).await {
         // No hub takes it, so it ends here.
-        Err(error) if mode == Mode::Void && is_lasting(&error) && !has_code(&error, &[PAID_BEFORE]) => {
+        Err(error)
+            if mode == Mode::Void && is_lasting(&error) && !has_code(&error, &[PAID_BEFORE, TOO_OLD]) =>
+        {
             Ok(bank.update(|bank| {
                 let payment = bank.end_order(&kept, refund(VOIDED));
                 bank.record(&log::of_order(key));
@@ -389,7 +407,7 @@ async fn look_up(bank: Ref<Bank>, key: &OrderKey) -> Result<(Option<Payment>, Id
     if find().is_none_or(|it| matches!(it.outcome, Outcome::Pending | Outcome::Refused)) {
         state = id_state(bank, key).await?;
     }
-    if find().is_none() && vatkeep_sdk::kernel_may_have_lost_state() {
+    if find().is_none() && state == IdState::Unused && vatkeep_sdk::kernel_may_have_lost_state() {
         // Version 0.6 also paid from split-off accounts, of which this ledger gets nothing back.
         super::funds(bank, key.0).await?;
     }
@@ -397,9 +415,13 @@ async fn look_up(bank: Ref<Bank>, key: &OrderKey) -> Result<(Option<Payment>, Id
     let is_unseen = state == IdState::Held || bank.read(|bank| bank.is_arriving(key));
     match (payment.as_ref().map(|it| it.outcome), state) {
         (None | Some(Outcome::Refused), _) if is_unseen => Err(under_way(&key.1)),
-        // It was given again, perhaps on other terms.
-        (Some(Outcome::Refused), IdState::Refunded) => Err(refunded_before(&key.1)),
-        (Some(Outcome::Refused | Outcome::Pending), IdState::Paid) => Err(paid_and_pruned(&key.1)),
+        // One that was refused has been given again, perhaps on other terms.
+        (None | Some(Outcome::Refused), IdState::Refunded) => Err(refunded_before(&key.1)),
+        (None | Some(Outcome::Refused | Outcome::Pending), IdState::Paid) => Err(paid_and_pruned(&key.1)),
+        (None, IdState::TooOld) => Err(refusal(
+            TOO_OLD,
+            format!("`{}` is among the IDs that were forgotten, so it may have been paid", key.1),
+        )),
         _ => Ok((payment, state)),
     }
 }
@@ -429,9 +451,6 @@ pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Res
             if kept.payment.outcome == Outcome::Pending =>
         {
             send(bank, &kept, Mode::Offer).await.map(Some)
-        }
-        ((None, IdState::Refunded), _) if vatkeep_sdk::kernel_may_have_lost_state() => {
-            Err(refunded_before(&key.1))
         }
         ((payment, _), _) => Ok(payment),
     }

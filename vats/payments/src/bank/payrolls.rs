@@ -8,18 +8,22 @@ use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
     Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment, RELAYED, THE_HUB,
-    intake::{Arrival, draft},
+    history::Kind,
+    intake::{self, Arrival, draft},
     log::{self, State},
-    orders::send,
+    orders::{paid_before, refunded_before, send},
     sendings::{IdState, id_state, prospect},
     survey::surveyed_hub,
+    waits,
 };
 use crate::{
     MAX_ID_BYTES, PATIENCE, answer, check_text,
     companion::{be_informed, catch_up, write},
     for_now,
     hub::{self, Switch, SwitchCalls},
+    is_lasting,
     messages::{Outcome, REFUNDED_BEFORE, Side, Unended},
+    ms_since, refusal,
 };
 
 const MOST_AT_ONCE: usize = 1000;
@@ -92,17 +96,30 @@ impl Bank {
         }
     }
 
-    /// Each namesake, alone and with each address at which the payroll has paid it.
-    fn meanings(&self, row: &Payment) -> Vec<(String, Option<String>)> {
-        let (name, mut meanings) = (payroll_of(&row.id).unwrap_or_default(), Vec::new());
-        for ledger in self.namesakes(row) {
-            let known = self.payroll_ledgers.iter_from(&(name.to_owned(), ledger.clone(), String::new()));
-            let known = known.take_while(|(it, _)| it.0 == name && it.1 == ledger);
-            meanings
-                .extend(known.map(|(_, address)| (ledger.clone(), address.settled().and_then(Result::ok))));
-            meanings.push((ledger, None));
+    /// Each address that the ledger of a paid row may have. There is none if only its name is left.
+    fn locate_paid(&mut self, row: &Payment) -> Vec<Promise<String>> {
+        let (name, ledger) = (payroll_of(&row.id).unwrap_or_default().to_owned(), &row.payee.ledger);
+        let lines = self.history.read(|history| history.lines_of(&row.id, row.account, Kind::Debits));
+        let known = self.payroll_ledgers.iter_from(&(name.clone(), ledger.clone(), String::new()));
+        let known = Vec::from_iter(known.take_while(|(it, _)| it.0 == name && it.1 == *ledger));
+        // Version 0.6 did not keep a line's escrow, but the ledger may have it still.
+        let is_unplaced = |line: &Line| known.is_empty() || self.history.read(|it| it.is_from_0_6(line));
+        if let Some(line) = lines.into_iter().find(is_unplaced) {
+            return vec![self.locate(ledger, None, line.number)];
         }
-        meanings
+        let retry = |((_, _, escrow), address): ((String, String, String), Promise<String>)| match address
+            .settled()
+        {
+            Some(Err(_)) => self.locate(ledger, Some(&escrow), 0),
+            _ => address,
+        };
+        known.into_iter().map(retry).collect()
+    }
+
+    /// The paid and pending rows that have this one's account number, under other ledgers' names.
+    fn namesake_rows(&self, row: &Payment) -> Vec<Payment> {
+        let holder = |ledger: String| self.other_holder(&under(row, &ledger));
+        self.namesakes(row).into_iter().filter_map(holder).map(|it| it.payment).collect()
     }
 
     /// Another row that was last sent to this one's payee.
@@ -202,27 +219,83 @@ pub(super) async fn paid(bank: Ref<Bank>, account: u64, ids: &[String]) -> Resul
     Ok(bank.read(|bank| ids.iter().map(|id| bank.paid_rows.get(&(account, id.clone()))).collect()))
 }
 
+fn under(row: &Payment, ledger: &str) -> Payment {
+    Payment { payee: Side { ledger: ledger.to_owned(), ..row.payee }, ..row.clone() }
+}
+
+fn may_be_paid(Side { ledger, account }: &Side, why: impl std::fmt::Display) -> String {
+    format!(
+        "this payroll has paid account {account} at `{ledger}`, which may be this one: {why}. If it is not, pay it under another payroll's name"
+    )
+}
+
+/// Fails if a pending row was sent to another hub, where its ledger's name may have any meaning.
+async fn check_sent_here(bank: Ref<Bank>, pending: &[OrderKey]) -> Result<()> {
+    let (ledger, elsewhere, unanswered) = bank.read(|bank| {
+        let elsewhere = pending.iter().find(|key| bank.is_at_another_hub(key)).cloned();
+        let unanswered = Vec::from_iter(pending.iter().filter(|key| !bank.awaits_answer(key)).cloned());
+        (bank.place.party, elsewhere, unanswered)
+    });
+    // A restored bank has only the ledger's word for a row that it sent to an earlier hub.
+    let asked = Vec::from_iter(
+        unanswered.iter().map(|(account, id)| ledger.call::<IdState>("id_state", (account, id))),
+    );
+    let states = join_all(&asked).await;
+    let is_unseen = |(key, state): &(OrderKey, Result<IdState>)| {
+        !matches!(state, Ok(IdState::Unused | IdState::Refunded))
+            && !bank.read(|bank| bank.awaits_answer(key))
+    };
+    let unseen = unanswered.into_iter().zip(states).find(is_unseen);
+    elsewhere.or(unseen.map(|it| it.0)).map_or(Ok(()), |key| Err(may_be_paying(&key)))
+}
+
+/// Each ledger's name under which the payroll has had this row's account number, and each address at which it has paid that.
+async fn meanings(bank: Ref<Bank>, row: &Payment) -> Result<Vec<(String, Option<String>)>> {
+    let is_pending = |it: &Payment| it.outcome == Outcome::Pending;
+    let pending = bank.read(|bank| {
+        Vec::from_iter(bank.namesake_rows(row).into_iter().filter(is_pending).map(|it| it.key()))
+    });
+    check_sent_here(bank, &pending).await?;
+    // A paid row's ledger is located as its line is read.
+    catch_up(bank).await?;
+    let (names, paid) = bank.update(|bank| {
+        let paid = bank.namesake_rows(row).into_iter().filter(|it| !is_pending(it));
+        let paid = Vec::from_iter(paid.map(|it| (bank.locate_paid(&it), it.payee)));
+        (bank.namesakes(row), paid)
+    });
+    let all = Vec::from_iter(paid.iter().flat_map(|(addresses, _)| addresses.iter().copied()));
+    let mut answers = join_all(&all).await.into_iter();
+    let mut meanings = Vec::from_iter(names.into_iter().map(|name| (name, None)));
+    for (addresses, payee) in &paid {
+        if addresses.is_empty() {
+            return Err(refusal("no_bank", may_be_paid(payee, "its line is pruned")));
+        }
+        for answer in answers.by_ref().take(addresses.len()) {
+            let address = answer.map_err(|error| match is_lasting(&error) {
+                true => refusal("no_bank", may_be_paid(payee, error.message())),
+                false => for_now("unavailable", may_be_paid(payee, error.message())),
+            })?;
+            meanings.push((payee.ledger.clone(), Some(address)));
+        }
+    }
+    Ok(meanings)
+}
+
 /// The row under each name that leads to its payee's account.
 async fn spellings_of(bank: Ref<Bank>, hub: &str, row: &Payment) -> Result<Vec<Payment>> {
-    let asked = granted::<Switch>(hub, hub::GRANT)
-        .with_expiry(PATIENCE)
-        .names_of(&row.payee, bank.read(|bank| bank.meanings(row)));
+    let meanings = meanings(bank, row).await?;
+    let asked = granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).names_of(&row.payee, meanings);
     let [names, unknown] = answer(THE_HUB, RELAYED, asked).await?;
-    let under =
-        |ledger: &String| Payment { payee: Side { ledger: ledger.clone(), ..row.payee }, ..row.clone() };
-    if let Some(other) = unknown.iter().find_map(|it| bank.read(|bank| bank.other_holder(&under(it)))) {
-        let Side { ledger, account } = &other.payment.payee;
+    if let Some(other) = unknown.iter().find_map(|it| bank.read(|bank| bank.other_holder(&under(row, it)))) {
         if other.payment.outcome == Outcome::Pending {
             probe(bank, &other.payment.key()).await;
             return Err(may_be_paying(&other.payment.key()));
         }
-        let why = format!(
-            "this payroll has paid account {account} at `{ledger}`, which the hub does not know and may be this one"
-        );
-        return Err(crate::refusal("no_bank", why));
+        let why = "the hub does not know that name, or has given it to another ledger";
+        return Err(refusal("no_bank", may_be_paid(&other.payment.payee, why)));
     }
     let others = names.iter().filter(|it| **it != row.payee.ledger);
-    Ok([row.clone()].into_iter().chain(others.map(under)).collect())
+    Ok([row.clone()].into_iter().chain(others.map(|it| under(row, it))).collect())
 }
 
 /// The outcome that stands for a row, if it or any other for its payee has one.
@@ -280,18 +353,24 @@ pub(super) async fn probe(bank: Ref<Bank>, key @ (account, id): &OrderKey) {
     }
 }
 
-/// As `pay`, unless another row has taken the payee meanwhile.
-pub(super) async fn resume(bank: Ref<Bank>, order: &Order, arrival: Arrival) -> Result<Payment> {
+/// For a row that comes by `pay`, as those of version 0.6's command do. That never answers with another payment.
+pub(super) async fn pay_plainly(bank: Ref<Bank>, order: &Order, arrival: Arrival) -> Result<Payment> {
+    let key = &order.key();
     be_informed(bank).await?;
-    if let Some(repeat) = bank.read(|bank| bank.repeat_of(order)) {
-        return repeat;
+    if !bank.read(|bank| bank.repeat_of(order).is_some() || bank.paid_row(key).is_some()) {
+        let payment = pay(bank, order, &[], arrival).await?;
+        if payment.key() != *key {
+            let is_paid = payment.outcome == Outcome::Committed;
+            // An error takes back its own crank.
+            sleep(Duration::ZERO).await;
+            return Err(if is_paid { paid_before(&payment) } else { refunded_before(&payment.id) });
+        }
+        if bank.read(|bank| bank.known_outcome(key).is_none()) {
+            return Ok(payment);
+        }
     }
-    let row = draft(bank, order).await?;
-    arrival.check()?;
-    match bank.read(|bank| bank.other_holder(&row.payment)) {
-        Some(other) => Err(may_be_paying(&other.payment.key())),
-        None => send(bank, &row, order.mode()).await,
-    }
+    // Its ID has ended or is queued, so this only compares the terms.
+    intake::pay(bank, order, arrival).await
 }
 
 pub(super) async fn pay(
@@ -344,7 +423,9 @@ pub(super) async fn pay(
         if bank.read(|bank| bank.is_recorded(&subject)) {
             break holder;
         }
+        let began = Moment::now();
         log::recorded(bank, &[subject]).await?;
+        waits::note(bank, &holder.payment.key(), "the directory", "record it", ms_since(began));
     };
     let (answer, key) = (send(bank, &holder, order.mode()).await, holder.payment.key());
     bank.read(|bank| {

@@ -4,10 +4,10 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Line, Note, Payment, RELAYED, THE_HUB, aliases,
+    Bank, Line, Note, OrderKey, Payment, RELAYED, THE_HUB, aliases,
     errand::Task,
-    funds, log,
-    orders::{check_terms, other_terms},
+    funds, funds_if_any, log,
+    orders::{check_terms, other_terms, paid_and_pruned},
     queue::check_deadline,
     sendings::{IdState, id_state},
     switch,
@@ -15,10 +15,11 @@ use super::{
 use crate::{
     MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, answer, check_text,
     companion::{catch_up, write},
-    for_now, has_code,
+    digest, for_now, has_code,
     hub::{self, Switch, SwitchCalls},
     is_lasting,
-    messages::{DECLINED, Demand, EXPIRED, Outcome, RequestState, Side},
+    messages::{DECLINED, Demand, EXPIRED, Outcome, PassedOn, RequestState, Side},
+    refusal,
 };
 
 pub(super) const PREFIX: &str = "request~";
@@ -100,6 +101,7 @@ async fn present(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
         expires,
         sender: None,
         is_repeat,
+        split: Vec::new(),
     };
     let subject = &[log::of_request(&request.id)];
     let hub = switch(this).await;
@@ -132,7 +134,13 @@ pub(super) async fn chase(bank: Ref<Bank>, id: &str) -> bool {
     !is_over
 }
 
-pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Result<RequestState> {
+/// `given` is the payer's account, if another bank has looked the alias up.
+pub(super) async fn receive(
+    this: Ref<Bank>,
+    from: &str,
+    demand: &Demand,
+    given: Option<u64>,
+) -> Result<RequestState> {
     check_text("a request's ID", &demand.id, MAX_OWN_ID_BYTES)?;
     catch_up(this).await?;
     let origin = demand.sender.clone().map(|sender| (sender, demand.id.clone()));
@@ -142,36 +150,53 @@ pub(super) async fn receive(this: Ref<Bank>, from: &str, demand: &Demand) -> Res
     demand.name.as_deref().map(|name| check_text("a name", name, MAX_TEXT_BYTES)).transpose()?;
     check_deadline(demand.expires)?;
     let payee = Side { ledger: from.to_owned(), account: demand.account };
-    // A request stays with the account that it first came to, or that has paid it, though its alias moves.
-    let known = this.read(|bank| match bank.payers.get(&id) {
-        Some(account) if !demand.is_repeat && !bank.has_had(account, &demand.alias)? => {
-            Err(other_terms(&demand.id))
-        }
-        account => Ok(account.map(|account| (account, id.clone()))),
-    });
-    if let Some(key) = known?
-        && this.read(|bank| !bank.orders.contains(&key) && bank.known_outcome(&key).is_none())
+    let (known, is_passed_on) = this.read(|bank| (bank.payer_of(&id), bank.passed_on.contains(&id)));
+    let account = this.read(|bank| bank.choose_payer(known, given, demand))?;
+    let keeper = demand.keeper_of(account).filter(|_| known.is_none() && given.is_none());
+    if let Some((ledger, false)) = keeper {
+        return Err(refusal(
+            "no_bank",
+            format!("that account is at `{ledger}`, which has no bank at this hub"),
+        ));
+    }
+    if is_passed_on || keeper.is_some() {
+        this.update(|bank| bank.pass_on(&id, account, origin.as_ref(), from))?;
+        return Err(passed_on(this, &id, account).await);
+    }
+    let key = (account, id.clone());
+    if known.is_some() && this.read(|bank| !bank.orders.contains(&key) && bank.known_outcome(&key).is_none())
     {
         // It has ended, and been pruned.
         return Ok(match id_state(this, &key).await? {
             IdState::Paid => RequestState::Paid,
             _ if this.read(|bank| bank.voided.contains(&key)) => RequestState::Declined,
+            IdState::Refunded if now() < demand.expires => RequestState::Failed,
             _ => RequestState::Expired,
         });
     }
+    if known.is_none() && funds_if_any(this, account).await?.is_none() {
+        return Err(refusal("no_account", format!("the account of `{}` has not been opened", demand.alias)));
+    }
     let payment = this.update(|bank| {
-        // The request's own note follows this one, and is waited for.
-        if let Some(origin) = origin.as_ref().filter(|it| !bank.first_names.contains(*it)) {
-            bank.first_names.insert(origin, from);
-            _ = write(bank.place.party, random(), &Note::FirstName(origin.clone(), from.clone()));
-        }
-        bank.take_request(this, &id, &payee, demand)
+        bank.keep_first_name(origin.as_ref(), from);
+        bank.take_request(this, key.clone(), &payee, demand)
     })?;
     log::recorded(this, &[log::of_order(&payment.key())]).await?;
     match (&payment.payee, payment.amount) == (&payee, demand.amount) {
         true => Ok(state(&payment)),
         false => Err(other_terms(&demand.id)),
     }
+}
+
+/// Has the hub take a request to another bank, once no restore can give it to a second payer here.
+async fn passed_on(this: Ref<Bank>, id: &str, account: u64) -> Error {
+    let note = Note::PassedOn(id.to_owned(), account);
+    let recorded = write(this.read(|bank| bank.place.party), digest(id), &note);
+    if timeout(PATIENCE, recorded).await != Ok(Ok(())) {
+        return for_now("unavailable", "the directory has yet to record this request");
+    }
+    let data = PassedOn { code: "unavailable".to_owned(), repeat: true, split_off_account: account };
+    Error::new("the payer's account was split off, and this hub does not know its bank").with_data(&data)
 }
 
 impl Bank {
@@ -199,9 +224,12 @@ impl Bank {
             .iter_from(&(id.clone(), 0, i64::MIN))
             .next()
             .is_some_and(|(key, ())| key.0 == *id)
-            && !(self.is_paid(request) && self.paying_bank(request).is_some_and(|it| it == bank))
         {
-            return Err(other_terms(id));
+            match self.is_paid(request).then(|| self.paying_bank(request)) {
+                Some(Some(paying)) if paying == bank => {}
+                Some(None) => return Err(paid_and_pruned(id)),
+                _ => return Err(other_terms(id)),
+            }
         }
         self.check_informed()?;
         self.unpresented.insert(id, &());
@@ -323,10 +351,56 @@ impl Bank {
         true
     }
 
-    fn take_request(&mut self, this: Ref<Self>, id: &str, payee: &Side, demand: &Demand) -> Result<Payment> {
-        let known = self.payers.get(id);
-        let key =
-            (known.map_or_else(|| self.holder(&demand.alias).map(|holder| holder.0), Ok)?, id.to_owned());
+    fn payer_of(&self, id: &str) -> Option<u64> {
+        self.passed_on.get(id).or_else(|| self.payers.get(id))
+    }
+
+    /// A request stays with the account that it first came to, or that has paid it, though its alias moves.
+    fn choose_payer(&self, known: Option<u64>, given: Option<u64>, demand: &Demand) -> Result<u64> {
+        match (known, given) {
+            (None, None) => Ok(self.holder(&demand.alias)?.0),
+            (None, Some(account)) => Ok(account),
+            (Some(account), Some(given)) if account == given => Ok(account),
+            (Some(account), None) if demand.is_repeat || self.has_had(account, &demand.alias)? => Ok(account),
+            _ => Err(other_terms(&demand.id)),
+        }
+    }
+
+    /// Another presenting may have taken the request during a wait.
+    fn check_payer(&self, id: &str, account: u64) -> Result<()> {
+        self.payer_of(id).is_none_or(|it| it == account).then_some(()).ok_or_else(|| crate::under_way(id))
+    }
+
+    /// The request's own note follows this one, and is waited for.
+    fn keep_first_name(&mut self, origin: Option<&(String, String)>, name: &String) {
+        if let Some(origin) = origin.filter(|it| !self.first_names.contains(*it)) {
+            self.first_names.insert(origin, name);
+            _ = write(self.place.party, random(), &Note::FirstName(origin.clone(), name.clone()));
+        }
+    }
+
+    fn pass_on(
+        &mut self,
+        id: &str,
+        account: u64,
+        origin: Option<&(String, String)>,
+        from: &String,
+    ) -> Result<()> {
+        self.check_informed()?;
+        self.check_payer(id, account)?;
+        self.keep_first_name(origin, from);
+        self.passed_on.insert(id, &account);
+        Ok(())
+    }
+
+    fn take_request(
+        &mut self,
+        this: Ref<Self>,
+        key: OrderKey,
+        payee: &Side,
+        demand: &Demand,
+    ) -> Result<Payment> {
+        self.check_payer(&key.1, key.0)?;
         if let Some(payment) = self.known_outcome(&key).or_else(|| Some(self.orders.get(&key)?.payment)) {
             return Ok(payment);
         }

@@ -2,13 +2,15 @@
 //!
 //! It may while the ledger has its ID on hold, or while an earlier *sending* of it, to any hub, has had no clear answer.
 
-use vatkeep_sdk::{abi::Effect, prelude::*};
+use vatkeep_sdk::{abi::Effect, granted, prelude::*};
 
-use super::{Bank, Kept, OrderKey, THE_LEDGER};
+use super::{Bank, Kept, OrderKey, RELAYED, THE_HUB, THE_LEDGER, funds_if_any};
 use crate::{
-    PATIENCE, answer,
+    PATIENCE, answer, answer_if_served,
     companion::catch_up,
-    has_code, is_lasting,
+    for_now, has_code,
+    hub::{self, Switch, SwitchCalls},
+    is_lasting,
     messages::{Outcome, Status},
 };
 
@@ -16,7 +18,7 @@ use crate::{
 #[record]
 #[derive(Clone, Copy, PartialEq)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum IdState {
+pub enum IdState {
     Unused,
     Held,
     Paid,
@@ -66,10 +68,14 @@ impl Bank {
         })
     }
 
+    pub(super) fn is_at_another_hub(&self, key: &OrderKey) -> bool {
+        self.doubts(key).iter().any(|it| Some(&it.hub) != self.hub.as_ref())
+    }
+
     /// Whether it is pending, and only a new question to the present hub can show that it did nothing.
     pub(super) fn is_stranded(&self, key: &OrderKey) -> bool {
         self.order(key).is_some_and(|it| it.payment.outcome == Outcome::Pending)
-            && self.doubts(key).iter().all(|it| Some(&it.hub) == self.hub.as_ref())
+            && !self.is_at_another_hub(key)
             && !self.awaits_answer(key)
     }
 
@@ -112,10 +118,23 @@ pub(super) async fn await_id(bank: Ref<Bank>, key: &OrderKey) -> Result<IdState>
 async fn ask_ledger(bank: Ref<Bank>, method: &str, (account, id): &OrderKey) -> Result<IdState> {
     let state =
         answer(THE_LEDGER, PATIENCE, bank.read(|bank| bank.place.party).call(method, (account, id))).await?;
+    if state == IdState::Unused && funds_if_any(bank, *account).await?.is_none() {
+        return ask_keeper(bank, *account, id).await;
+    }
     if state == IdState::Paid {
         catch_up(bank).await?;
     }
     Ok(state)
+}
+
+/// A ledger calls every ID unused at an account that it lacks, though that may have been split off, and have paid.
+async fn ask_keeper(bank: Ref<Bank>, account: u64, id: &str) -> Result<IdState> {
+    let Some(hub) = bank.read(|bank| bank.hub.clone()) else { return Ok(IdState::Unused) };
+    let asked = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).split_off_id_state(account, id);
+    match answer_if_served(THE_HUB, RELAYED, asked).await {
+        Err(error) if is_lasting(&error) => Err(for_now("unavailable", error.message())),
+        answer => Ok(answer?.flatten().unwrap_or(IdState::Unused)),
+    }
 }
 
 /// The same, but an ID that a sending may yet take counts as held.

@@ -2,6 +2,7 @@
 //!
 //! Banks call it by its grant, so nothing has to be passed again after a restore. A bank can debit only its own ledger.
 
+mod requests;
 mod transfers;
 mod windows;
 
@@ -11,11 +12,11 @@ pub use windows::{Netted, Position, Window};
 
 use crate::{
     PATIENCE, Page, answer,
-    bank::{self, Counter, CounterCalls},
+    bank::{self, Counter, CounterCalls, IdState},
     check_address, check_text,
     companion::{self, Companion, Place, Reading, admit, be_informed, catch_up},
-    messages::{Checked, Demand, RequestState, Side, Status, Transfer, Unended},
-    refusal,
+    messages::{Checked, Demand, Relayed, RequestState, Side, Status, Transfer, Unended},
+    ms_since, refusal,
 };
 
 vat!(Hub, HubReader, Switch, Windows);
@@ -318,6 +319,11 @@ impl Switch {
         transfers::make(hub, &bank, &transfer).await
     }
 
+    /// Fails as a transfer to that ledger would, before it came to the escrow.
+    pub async fn vet(this: Ref<Self>, ledger: String) -> Result<()> {
+        for_member(this, async |hub, _| transfers::vet(hub, &ledger).await).await
+    }
+
     /// The calling bank's payments that have yet to end.
     pub async fn unended(this: Ref<Self>, after: Option<u64>) -> Result<Page<Unended, u64>> {
         let (hub, bank) = called(this).await?;
@@ -328,6 +334,13 @@ impl Switch {
     pub async fn probe(this: Ref<Self>, account: u64, id: String) -> Result<Status> {
         let (hub, bank) = called(this).await?;
         transfers::probe(hub, &bank, account, &id).await
+    }
+
+    /// What has become of an ID, if its account was split off from the calling bank's ledger.
+    pub async fn split_off_id_state(this: Ref<Self>, account: u64, id: String) -> Result<Option<IdState>> {
+        let (hub, bank) = called(this).await?;
+        let (escrow, own) = transfers::escrow_and_name(hub, &bank)?;
+        transfers::split_off_id_state(escrow, &own, account, &id).await
     }
 
     /// Every name that leads to an account, and those of `others` that the hub lacks.
@@ -357,19 +370,19 @@ impl Switch {
         bank: String,
         alias: String,
         name: Option<String>,
-    ) -> Result<(u64, Checked)> {
+    ) -> Result<(u64, Relayed)> {
         for_member(this, async |hub, _| {
-            answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).find(alias, name)).await
+            let began = Moment::now();
+            let asked = counter(hub, &bank)?.with_expiry(PATIENCE).find(alias, name);
+            let (account, Checked { result, name }) = answer(&bank, PATIENCE, asked).await?;
+            Ok((account, Relayed { result, name, waited_ms: Some(ms_since(began)) }))
         })
         .await
     }
 
     pub async fn present(this: Ref<Self>, bank: String, demand: Demand) -> Result<RequestState> {
         let demand = Demand { sender: caller(), ..demand };
-        for_member(this, async |hub, own| {
-            answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).present(own, demand)).await
-        })
-        .await
+        for_member(this, async |hub, own| requests::present(hub, own, &bank, demand).await).await
     }
 
     /// Tells a payee's bank that one of its requests has ended.

@@ -11,10 +11,10 @@ use crate::{
     bank::IdState,
     check_text,
     companion::catch_up,
-    has_code,
+    for_now, has_code,
     messages::{
-        EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, Transfer, Unended,
-        VOIDED,
+        EXPIRED, LEDGER_UNAVAILABLE, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP,
+        Transfer, Unended, VOIDED,
     },
     refusal, under_way,
 };
@@ -106,6 +106,10 @@ pub(super) async fn probe(hub: Ref<Hub>, bank: &str, account: u64, id: &str) -> 
     status.ok_or_else(|| refusal("no_payment", format!("the hub is not paying `{id}`")))
 }
 
+pub(super) async fn vet(hub: Ref<Hub>, ledger: &str) -> Result<()> {
+    teller(hub, hub.read(|hub| hub.place.party), ledger).await.map(drop)
+}
+
 /// A bank takes a lasting error to mean that this hub is not paying the ID.
 pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Result<Status> {
     ensure!(transfer.amount > 0, "an amount must be above zero");
@@ -136,13 +140,22 @@ pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Resu
     answer
 }
 
+pub(super) async fn split_off_id_state(
+    escrow: Ref,
+    own: &str,
+    account: u64,
+    id: &str,
+) -> Result<Option<IdState>> {
+    let payer = Side { ledger: own.to_owned(), account };
+    answer("the escrow", PATIENCE, escrow.call("split_off_id_state", (id, payer))).await
+}
+
 async fn has_ended_at_split_off_ledger(escrow: Ref, own: &str, transfer: &Transfer) -> Result<bool> {
     let (id, account) = (&transfer.id, transfer.account);
     if status_of(escrow, own, account, id).await?.is_some_and(|it| !it.outcome.is_final()) {
         return Err(under_way(id));
     }
-    let asked = escrow.call("split_off_id_state", (id, Side { ledger: own.to_owned(), account }));
-    match answer("the escrow", PATIENCE, asked).await? {
+    match split_off_id_state(escrow, own, account, id).await? {
         None | Some(IdState::Unused) => Ok(false),
         Some(IdState::Held) => Err(under_way(id)),
         Some(IdState::Paid | IdState::Refunded | IdState::TooOld) => Ok(true),
@@ -196,6 +209,16 @@ async fn settle(
             .filter(|it| it.outcome.is_final())
             .ok_or_else(|| under_way(id))?;
         settling = escrow.call("settle", (&settlement,));
+    }
+    // Unlike the escrow's own silence, this concerns only the payments that need that link.
+    if let Some(Err(error)) = settling.settled()
+        && error.code() == Some(Code::OutboxFull)
+        && error.is_backpressure()
+    {
+        return Err(for_now(
+            LEDGER_UNAVAILABLE,
+            format_args!("a ledger is out of the escrow's reach ({error})"),
+        ));
     }
     let refund =
         |code: &str, reason| Ok(Status { outcome: Outcome::Refunded, code: Some(code.to_owned()), reason });

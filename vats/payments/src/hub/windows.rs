@@ -15,10 +15,13 @@ use crate::{
     companion::{self, Reading},
     digest, for_now,
     messages::{Outcome, Side},
+    refusal,
 };
 
 /// A cut must fit in one note.
 const MOST_PENDING: usize = 100_000;
+/// It sorts after every outcome's number, and any client can hold it.
+const CARRIED: u64 = 1 << 52;
 const DIGEST_BYTES: usize = 8;
 /// Nothing is read for this long at a time, while the directory has yet to answer.
 const RECORDING: Duration = Duration::from_millis(500);
@@ -134,6 +137,18 @@ pub(crate) struct Closed {
     settlements: u64,
 }
 
+/// A cut that goes by time sorts payments otherwise after a restore, if a clock was wrong. So the payments of each
+/// such window are added up once.
+#[record]
+#[derive(Default)]
+struct Audit {
+    /// The last window that it has been through.
+    done: u64,
+    /// In the next, the last row that it has added, and each ledger's sum so far.
+    after: (String, u64),
+    sums: BTreeMap<String, i128>,
+}
+
 #[object]
 #[derive(Default)]
 pub struct Windows {
@@ -162,6 +177,11 @@ pub struct Windows {
     /// While the next cut's settlements are being listed: the history, and how far that has come. No outcome is read meanwhile.
     listing: Option<(u64, Option<u64>)>,
     news: Bell,
+    /// The windows whose positions are right, but whose payments are not known.
+    #[map(name = "misfiled")]
+    misfiled: Map<u64, ()>,
+    #[serde(default, rename = "audit")]
+    audit: Audit,
 }
 
 #[methods]
@@ -267,10 +287,64 @@ impl Windows {
         }
         self.counting += 1;
         if self.fetched.remove(&window).is_some_and(|(origin, _)| origin == self.origin) {
-            rest.into_iter()
-                .filter(|it| it.1 != 0)
-                .for_each(|(ledger, net)| self.add(&(window + 1, ledger), net));
+            rest.into_iter().filter(|it| it.1 != 0).for_each(|(ledger, net)| self.carry(window, ledger, net));
         }
+    }
+
+    /// Both windows list what is carried, so that each position is still the sum of its rows. That would hide a misfiling.
+    fn carry(&mut self, window: u64, ledger: String, net: i128) {
+        if self.last_tries.contains(&window) {
+            let row = |amount| Netted { id: format!("carried~{window}"), amount, payer: None };
+            self.netted.insert(&(window, ledger.clone(), CARRIED + 1), &row(-net));
+            self.netted.insert(&(window + 1, ledger.clone(), CARRIED), &row(net));
+        }
+        self.add(&(window + 1, ledger), net);
+    }
+
+    /// The next window that was cut by time, and has yet to be audited.
+    fn unaudited(&self) -> Option<u64> {
+        let window = self.audit.done.max(self.pruned) + 1;
+        (window <= self.recorded && !self.last_tries.contains(&window)).then_some(window)
+    }
+
+    fn audit_slice(&mut self, window: u64) {
+        if window != self.audit.done + 1 {
+            self.audit = Audit { done: window - 1, ..Audit::default() };
+        }
+        let (ledger, number) = self.audit.after.clone();
+        let rows = self.netted.iter_after(Some(&(window, ledger, number)));
+        let rows = Vec::from_iter(rows.take_while(|(key, _)| key.0 == window).take(SLICE_ROWS));
+        let is_last = rows.len() < SLICE_ROWS;
+        for ((_, ledger, number), row) in rows {
+            *self.audit.sums.entry(ledger.clone()).or_default() += row.amount;
+            self.audit.after = (ledger, number);
+        }
+        if !is_last {
+            return;
+        }
+        let Audit { mut sums, .. } =
+            std::mem::replace(&mut self.audit, Audit { done: window, ..Audit::default() });
+        for Position { ledger, net, .. } in self.closed.get(&window).expect("it is closed").positions {
+            *sums.entry(ledger).or_default() -= net;
+        }
+        if sums.values().any(|it| *it != 0) {
+            // The next has what this one lacks, or lacks what it has.
+            self.misfiled.insert(&window, &());
+            self.misfiled.insert(&(window + 1), &());
+        }
+    }
+
+    fn check_filed(&self, number: u64) -> Result<u64> {
+        self.check_settled(number)?;
+        if self.unaudited().is_some_and(|next| next <= number) {
+            return Err(for_now("unavailable", "the hub is checking the windows that version 0.6 closed"));
+        }
+        let why = || {
+            format!(
+                "a restore has left it unknown which payments window {number} has; its positions are right"
+            )
+        };
+        if self.misfiled.contains(&number) { Err(refusal("not_known", why())) } else { Ok(number) }
     }
 
     fn check_number(&self, number: u64) -> Result<()> {
@@ -307,12 +381,12 @@ impl Windows {
         check_text("an ID", id, MAX_ID_BYTES)?;
         if let Some(Side { ledger, .. }) = payer {
             check_text("a ledger's name", ledger, 64)?;
-            return self.placed.get(&name(id, payer)).map(|it| self.check_settled(it)).transpose();
+            return self.placed.get(&name(id, payer)).map(|it| self.check_filed(it)).transpose();
         }
         let mut all = self.placed.iter_from(&name(id, None)).take_while(|((its, _), _)| its == id);
         let first = all.next().map(|(_, window)| window);
         ensure!(all.next().is_none(), "several have paid under that ID; give the `payer`");
-        first.map(|it| self.check_settled(it)).transpose()
+        first.map(|it| self.check_filed(it)).transpose()
     }
 
     pub(super) fn payments(
@@ -322,7 +396,7 @@ impl Windows {
         after: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Page<Netted, u64>> {
-        self.check_settled(number)?;
+        self.check_filed(number)?;
         ensure!(number > self.pruned, "the payments of window {number} have been pruned");
         let rows = self.netted.iter_after(Some(&(number, ledger.to_owned(), after.unwrap_or(0))));
         Ok(Page::of(
@@ -363,7 +437,8 @@ impl Windows {
             self.listing = Some((incarnation(), None));
             Some(Step::Cut)
         } else {
-            None
+            self.audit_slice(self.unaudited()?);
+            Some(Step::Again)
         }
     }
 

@@ -39,7 +39,7 @@ fn a_restored_bank_never_answers_from_its_old_aliases() {
     let scheme = Scheme::new(&world);
     scheme.pay(0, "before", "bo@south", 1);
     let backups = scheme.back_up(SOUTH);
-    scheme.banks[1].set_aliases(vec![alias("bo", 2, "Bo Brown")]).wait().unwrap();
+    scheme.banks[1].set_aliases(vec![moved(alias("bo", 2, "Bo Brown"), 1)]).wait().unwrap();
     world.cut(scheme.kernels[1], scheme.directory);
     scheme.restore(&backups);
     assert_eq!(fate(scheme.banks[0].pay(order("x", "bo@south", 5)).wait()), "later: unavailable");
@@ -82,7 +82,7 @@ fn a_restored_bank_never_calls_a_paid_id_unused_though_its_alias_has_changed() {
     scheme.pay(0, "gone", "bo@south", 5);
     scheme.pay(0, "moved", "cy@west", 5);
     scheme.banks[1].remove_aliases(vec!["bo".to_owned()]).wait().unwrap();
-    scheme.banks[2].set_aliases(vec![alias("cy", 2, "Cy Cooper")]).wait().unwrap();
+    scheme.banks[2].set_aliases(vec![moved(alias("cy", 2, "Cy Cooper"), 1)]).wait().unwrap();
     scheme.restore(&backups);
     for queue in [None, Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 })] {
         for (id, to) in [("gone", "bo@south"), ("moved", "cy@west")] {
@@ -124,4 +124,57 @@ fn case_composition_and_punctuation_do_not_count_in_any_script() {
     assert!(matches("weiß.zoé", "First") && matches("weiss.zoé", "Second"));
     payee.remove_aliases(vec!["weiss.zoé".to_owned()]).wait().unwrap();
     assert!(matches("weiß.zoé", "First") && !matches("weiss.zoé", "First"));
+}
+
+fn paid_account(scheme: &Scheme, id: &str, to: &str) -> u64 {
+    scheme.banks[0].pay(order(id, &format!("{to}@south"), 1)).wait().unwrap().payee.account
+}
+
+#[test]
+fn no_load_gives_an_alias_to_a_second_account_however_it_is_spelt() {
+    let pairs = [
+        ("Jo Ann", "joann"),
+        ("joann", "joann"),
+        ("zoé", "ZOE\u{301}"),
+        ("Straße", "STRASSE"),
+        ("οδος α", "ΟΔΟΣ Α"),
+        ("ab1", "ａｂ\u{a0}1"),
+    ];
+    for (first, second) in pairs {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let load = |rows: Vec<Alias>| scheme.banks[1].set_aliases(rows).wait().map_err(code);
+        let (own, rival, other) = (alias(first, 1, "A"), alias(second, 2, "B"), alias("other", 3, "C"));
+        let taken = Err("error: alias_taken".to_owned());
+        assert_eq!(load(vec![own.clone(), rival.clone()]), taken, "{second}");
+        assert_eq!(load(vec![own.clone(), own.clone()]), Ok(()));
+        assert_eq!(load(vec![other, rival]), taken, "{second}");
+        assert_eq!(fate(scheme.banks[0].pay(order("x", "other@south", 1)).wait()), "error: no_alias");
+        assert_eq!(paid_account(&scheme, "x", first), 1);
+    }
+}
+
+#[test]
+fn of_two_loads_that_race_for_an_alias_one_is_refused_also_after_a_restore() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let backups = scheme.back_up(SOUTH);
+    let loads =
+        [alias("Jo Ann", 1, "A"), alias("joann", 2, "B")].map(|it| scheme.banks[1].set_aliases(vec![it]));
+    assert_eq!(loads.map(|it| it.wait().map_err(code)), [Ok(()), Err("error: alias_taken".into())]);
+    scheme.restore(&backups);
+    assert_eq!(paid_account(&scheme, "x", "joann"), 1);
+}
+
+#[test]
+fn an_alias_moves_in_all_its_spellings_if_its_row_names_its_holder() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let load = |row: Alias| scheme.banks[1].set_aliases(vec![row]).wait().map_err(code);
+    assert_eq!([load(alias("weiß", 1, "A")), load(alias("weiss", 1, "A"))], [Ok(()), Ok(())]);
+    assert_eq!(load(moved(alias("Weiss", 2, "B"), 3)), Err("error: alias_taken".into()));
+    for _ in 0..2 {
+        assert_eq!(load(moved(alias("Weiss", 2, "B"), 1)), Ok(()));
+    }
+    assert_eq!([paid_account(&scheme, "x", "weiß"), paid_account(&scheme, "y", "weiss")], [2, 2]);
 }

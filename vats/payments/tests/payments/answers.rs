@@ -83,7 +83,7 @@ fn a_pruned_id_is_still_called_paid_or_refunded() {
         let again = |id, amount| fate(bank.pay(Order { queue, ..order(id, "bo@south", amount) }).wait());
         assert_eq!(
             [again("paid", 5), again("short", 5000)],
-            ["error: paid_before", "refunded refunded_before"]
+            ["error: paid_before", "error: refunded_before"]
         );
     }
 }
@@ -104,9 +104,15 @@ fn a_bank_neither_pays_from_nor_speaks_for_an_account_that_was_split_off() {
         let order = Order { account, ..order("x", "bo@south", 5) };
         assert_eq!(fate(bank.pay(&order).wait()), "error: not_allowed");
         let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
-        bank.pay(Order { queue, ..order }).wait().unwrap();
+        let queued = fate(bank.pay(Order { queue, ..order }).wait());
         world.advance(A_WHILE);
-        assert_eq!(fate(bank.payment(account, "x", None).wait().map(Option::unwrap)), "refused not_allowed");
+        let shown = bank.payment(account, "x", None).wait().transpose().map(fate);
+        let expected = if account == 100 {
+            ("error: not_allowed", None)
+        } else {
+            ("queued", Some("refused not_allowed"))
+        };
+        assert_eq!((&queued[..], shown.as_deref()), expected);
     }
     scheme.pay(0, "after", "bo@south", 5);
     assert_eq!(fate(bank.pay(order_to("in", "north", 100, 5)).wait()), "committed");
@@ -146,7 +152,7 @@ fn a_refund_stands_through_a_repeat_that_the_hub_has_yet_to_answer() {
 fn a_repeat_on_other_terms_does_not_take_a_forgotten_refund_from_the_first() {
     for (is_restored, ledger, expected) in [
         (true, "east", ["error: refunded_before", "refunded insufficient_funds"]),
-        (false, "south", ["refunded refunded_before", "error: refunded_before"]),
+        (false, "south", ["error: refunded_before"; 2]),
     ] {
         let world = World::new();
         let scheme = Scheme::new(&world);
@@ -176,5 +182,45 @@ fn a_refused_debit_of_a_split_off_account_leaves_its_id_unused() {
         let order = Order { account, ..order("x", "bo@south", 5) };
         assert_eq!(fate(scheme.banks[0].pay(order).wait()), "error: not_allowed", "account {account}");
         assert_eq!(annex.id_state(account, "x").wait(), Ok(settlement::ledger::IdState::Unused));
+    }
+}
+
+#[test]
+fn a_pruned_payment_shows_no_terms_and_is_not_called_unknown() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let bank = scheme.banks[0];
+    scheme.pay(0, "paid", "bo@south", 5);
+    bank.pay(order("short", "bo@south", 5000)).wait().unwrap();
+    scheme.prune_escrow();
+    scheme.prune_bank(0);
+    let shown = |id| bank.payment(1, id, None).wait().map_err(code);
+    assert_eq!(shown("paid"), Err("error: paid_before".into()));
+    assert_eq!(shown("short"), Err("error: refunded_before".into()));
+    assert_eq!(fate(bank.pay(order("short", "cy@west", 7)).wait()), "error: refunded_before");
+    assert_eq!(shown("short"), Err("error: refunded_before".into()));
+    assert_eq!(fate(bank.cancel(1, "short").wait()), "error: refunded_before");
+}
+
+#[test]
+fn a_bank_says_whom_a_slow_payment_waited_for() {
+    for (absent, to, whom) in
+        [(SOUTH, "bo@south", "south"), (HUB, "bo@south", "the hub"), (HUB, "", "the hub")]
+    {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, kernel) = (scheme.banks[0], scheme.some_kernels(absent)[0]);
+        let evidence =
+            |id| bank.evidence(id, Some(Side { ledger: "north".into(), account: 1 })).wait().unwrap();
+        scheme.pay(0, "quick", "bo@south", 1);
+        world.crash(kernel);
+        let paying = bank.pay(if to.is_empty() { order_to("x", "south", 1, 5) } else { order("x", to, 5) });
+        world.advance(Duration::from_secs(4));
+        world.restart(kernel);
+        assert_eq!(fate(paying.wait()), "committed");
+        let longest = evidence("x").unwrap().waits.remove(0);
+        assert_eq!((&longest.whom[..], longest.ms >= 4000, evidence("quick")), (whom, true, None));
+        scheme.prune_bank(0);
+        assert_eq!(evidence("x"), None);
     }
 }

@@ -35,7 +35,7 @@ fn modules(vat: &str) -> [&'static [u8]; 2] {
     }
 }
 
-fn sandboxed() -> World {
+pub fn sandboxed() -> World {
     static COMPILER: LazyLock<Compiler> = LazyLock::new(|| Compiler::new(None).unwrap());
     World::new().with_vm(|| Box::new(Sandbox::new(COMPILER.clone())))
 }
@@ -274,6 +274,20 @@ fn a_paid_request_that_0_6_had_lost_in_a_restore_can_be_repeated() {
 }
 
 #[test]
+fn such_a_request_is_called_paid_once_its_line_is_pruned() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let ([payer, payee, _], backups) = (old.scheme.banks, old.scheme.back_up(SOUTH));
+    let request = requests::request("x", 1, old.scheme.in_an_hour());
+    payee.request(&request).wait().unwrap();
+    assert_eq!(fate(payer.accept(1, "request~south~x").wait()), "committed");
+    old.scheme.restore(&backups);
+    old.scheme.prune_bank(1);
+    world.upgrade(old.scheme.kernels[1], "bank", bank::run, ()).unwrap();
+    assert_eq!(code(payee.request(request).wait().unwrap_err()), "error: paid_before");
+}
+
+#[test]
 fn a_request_whose_alias_moved_under_0_6_can_be_repeated() {
     let world = sandboxed();
     let old = Old::new(&world);
@@ -382,14 +396,16 @@ fn what_0_6_took_after_a_backup_outlasts_a_restore_after_the_upgrade() {
 }
 
 #[test]
-#[should_panic = "the payee got 600"]
-fn known_issue_a_name_that_has_passed_to_another_ledger_hides_a_row_of_0_6() {
+fn a_name_that_has_passed_to_another_ledger_hides_no_row_of_0_6() {
     let world = sandboxed();
     let mut old = Old::new(&world);
     connect(old.scheme.centre.escrow, "branch", old.scheme.ledgers[2]);
     old.scheme.banks[0].pay(order_to("march/000000000000000a", "branch", 1, 300)).wait().unwrap();
     world.advance(A_WHILE);
     old.upgrade();
+    // Another ledger's account of the same number is another payee.
+    let other = order_to("march/000000000000000c", "south", 1, 1);
+    assert_eq!(fate(old.scheme.banks[0].pay_row(other, None).wait()), "committed");
     payrolls::respell_at_a_hub_with_another_branch(&mut old.scheme);
 }
 
@@ -421,22 +437,21 @@ fn what_0_6_declined_or_cancelled_stays_ended_after_restores() {
 
 #[test]
 fn what_0_6_paid_from_a_split_off_account_is_called_paid_at_a_spare_hub() {
-    repeat_a_split_off_accounts_order_at_a_spare_hub(true, 5);
+    assert_eq!(repeat_a_split_off_accounts_order_at_a_spare_hub(true, 5), ["committed"; 2]);
 }
 
 #[test]
-#[should_panic = "a paid order is disowned"]
-fn known_issue_a_spare_hub_with_no_mandate_disowns_what_0_6_paid_from_a_split_off_account() {
-    repeat_a_split_off_accounts_order_at_a_spare_hub(false, 5);
+fn a_spare_hub_with_no_mandate_does_not_disown_what_0_6_paid_from_a_split_off_account() {
+    assert_eq!(repeat_a_split_off_accounts_order_at_a_spare_hub(false, 5), ["later: ledger_unavailable"; 2]);
 }
 
 #[test]
-#[should_panic = "a paid ID is called refunded"]
-fn known_issue_a_split_off_accounts_paid_id_is_called_refunded_once_it_is_queued_on_other_terms() {
-    repeat_a_split_off_accounts_order_at_a_spare_hub(true, 6);
+fn a_split_off_accounts_paid_id_is_not_queued_on_other_terms() {
+    assert_eq!(repeat_a_split_off_accounts_order_at_a_spare_hub(true, 6), ["error: paid_before"; 2]);
 }
 
-fn repeat_a_split_off_accounts_order_at_a_spare_hub(has_mandate: bool, amount: i64) {
+/// Returns the answers to the order, as one for the queue, and then to its cancellation.
+fn repeat_a_split_off_accounts_order_at_a_spare_hub(has_mandate: bool, amount: i64) -> [String; 2] {
     let world = sandboxed();
     let mut old = Old::new(&world);
     let (bank, [kernel]) = (old.scheme.banks[0], world.kernels());
@@ -454,15 +469,39 @@ fn repeat_a_split_off_accounts_order_at_a_spare_hub(has_mandate: bool, amount: i
     old.scheme.move_to_a_spare_hub();
     split(old.scheme.centre.escrow);
     if has_mandate {
-        assert_eq!(fate(bank.pay(Order { amount: 6, ..rent.clone() }).wait()), "error: id_used");
+        assert_eq!(fate(bank.pay(Order { amount: 6, ..rent.clone() }).wait()), "error: paid_before");
     } else {
         annex.revoke_mandate("hub").wait().unwrap();
     }
     let queue = Some(Queueing { deadline: old.scheme.in_an_hour(), priority: 0 });
-    bank.pay(Order { queue, amount, ..rent }).wait().unwrap();
+    let queued = fate(bank.pay(Order { queue, amount, ..rent }).wait());
     world.advance(A_WHILE);
     let said = fate(bank.cancel(100, "x").wait());
-    assert!(amount == 5 || !said.contains("refunded"), "a paid ID is called refunded");
-    assert_eq!(said, "committed", "a paid order is disowned");
     assert_eq!(annex.balance(100).wait().unwrap().balance, OPENING - 5);
+    [queued, said]
+}
+
+#[test]
+fn a_window_that_a_restore_of_0_6_misfiled_does_not_list_the_wrong_payments() {
+    for skew_ms in [0, -5000] {
+        let world = sandboxed();
+        let old = Old::new(&world);
+        let (scheme, Centre { hub, kernel, .. }) = (&old.scheme, old.scheme.centre);
+        let backups = scheme.back_up(HUB);
+        (0..120).for_each(|nth| scheme.pay(0, &format!("early{nth}"), "bo@south", 1));
+        let window = hub.close_window(1).wait().unwrap();
+        world.skew_clock(kernel, skew_ms);
+        scheme.pay(0, "late", "bo@south", 700);
+        scheme.restore(&backups);
+        old.upgrade();
+        world.advance(A_WHILE);
+        let listed = scheme.banks[1].window_payments(1, None, Some(1000)).wait().map(|it| it.rows.len());
+        let placed = hub.window_of("late", None).wait();
+        let unknown = "error: not_known".to_owned();
+        let expected =
+            if skew_ms == 0 { (Ok(120), Ok(Some(2))) } else { (Err(unknown.clone()), Err(unknown)) };
+        assert_eq!((listed.map_err(code), placed.map_err(code)), expected);
+        assert_eq!(hub.window(Some(1)).wait(), Ok(window));
+        assert_eq!(hub.close_window(2).wait().unwrap().positions[1].net, 700);
+    }
 }

@@ -3,6 +3,7 @@ mod aliases;
 mod answers;
 mod history;
 mod left_by_0_6;
+mod left_by_0_7;
 mod losses;
 mod payrolls;
 mod queues;
@@ -10,6 +11,7 @@ mod races;
 mod requests;
 mod returns;
 mod screening;
+mod splits;
 mod traps;
 mod windows;
 
@@ -65,7 +67,11 @@ fn connect(escrow: Remote<'_, Escrow>, name: &str, ledger: Remote<'_, Ledger>) -
 }
 
 fn alias(alias: &str, account: u64, name: &str) -> Alias {
-    Alias { alias: alias.into(), account, name: name.into(), reveal: Reveal::default() }
+    Alias { alias: alias.into(), account, name: name.into(), reveal: Reveal::default(), moved_from: None }
+}
+
+fn moved(alias: Alias, from: u64) -> Alias {
+    Alias { moved_from: Some(from), ..alias }
 }
 
 impl<'w> Centre<'w> {

@@ -149,9 +149,9 @@ fn a_corrected_row_claims_its_new_payee() {
     let world = World::new();
     let scheme = Scheme::new(&world);
     let ([bank, south, _], worker) = (scheme.banks, scheme.screen_credits());
-    south.set_aliases(vec![alias("bo", 2, "Bo")]).wait().unwrap();
+    south.set_aliases(vec![moved(alias("bo", 2, "Bo"), 1)]).wait().unwrap();
     strand_a_row(&scheme, scheme.directory);
-    south.set_aliases(vec![alias("bo", 1, "Bo")]).wait().unwrap();
+    south.set_aliases(vec![moved(alias("bo", 1, "Bo"), 2)]).wait().unwrap();
     for row in [order(BY_ALIAS, "bo@south", 12), order_to(BY_NUMBER, "south", 1, 12)] {
         bank.pay_row(row, None);
         world.advance(Duration::from_secs(1));
@@ -257,4 +257,54 @@ fn another_escrow_beside_the_hub_holds_up_no_row() {
         assert_eq!(fate(scheme.banks[0].pay_row(order_to(id, bank, 1, 10), None).wait()), "committed");
     }
     assert_eq!(scheme.balances(), [980, 1010, 1010]);
+}
+
+#[test]
+fn a_name_that_has_passed_to_another_ledger_hides_no_pending_row() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    let (bank, worker) = (scheme.banks[0], scheme.screen_credits());
+    connect(scheme.centre.escrow, "branch", scheme.ledgers[1]);
+    bank.pay_row(order_to(BY_ALIAS, "branch", 1, 300), None);
+    worker.next().wait().unwrap();
+    scheme.move_to_a_spare_hub();
+    connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
+    bank.pay_row(order_to(BY_NUMBER, "south", 1, 300), None);
+    world.advance(Duration::from_secs(5));
+    for question in worker.next().wait().unwrap() {
+        worker.answer(question, "accept").wait().unwrap();
+    }
+    assert_eq!(scheme.balances(), [700, 1300, 1000]);
+}
+
+#[test]
+fn a_row_whose_escrow_was_lost_as_it_paid_is_not_paid_again_under_another_name() {
+    let mut paid = 0;
+    for steps in 20..140 {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
+        scheme.banks[0].pay_row(order_to(BY_ALIAS, "branch", 1, 300), None);
+        (0..steps).for_each(|_| _ = world.step());
+        world.crash(scheme.centre.kernel);
+        world.advance(2 * A_WHILE);
+        if [0, 2].map(|it| scheme.ledgers[it].balance(1).wait().unwrap().balance) == [700, 1300] {
+            respell_at_a_hub_with_another_branch(&mut scheme);
+            paid += 1;
+        }
+    }
+    assert!(paid > 0, "no row was paid");
+}
+
+#[test]
+fn a_respelt_row_that_comes_by_pay_is_not_paid_again() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let pay = |row: Order| fate(scheme.banks[0].pay(Order { may_wait: true, ..row }).wait());
+    assert_eq!(pay(order(BY_ALIAS, "bo@south", 300)), "committed");
+    assert_eq!(pay(order_to(BY_NUMBER, "south", 1, 300)), "error: paid_before");
+    assert_eq!(pay(Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) }), "error: paid_before");
+    assert_eq!(pay(order(BY_ALIAS, "bo@south", 301)), "error: paid_before");
+    assert_eq!(pay(order(BY_ALIAS, "bo@south", 300)), "committed");
+    assert_eq!(scheme.balances(), [700, 1300, 1000]);
 }

@@ -252,3 +252,144 @@ fn an_offers_hold_refunds_no_other_payment() {
     world.heal();
     assert_eq!(fate(paying.wait()), "committed");
 }
+
+impl Scheme<'_> {
+    fn queue_to(&self, id: &str, ledger: &str, amount: i64, priority: u8) {
+        let queue = Some(Queueing { deadline: self.in_an_hour(), priority });
+        let order = Order { queue, ..order_to(id, ledger, 1, amount) };
+        assert_eq!(fate(self.banks[0].pay(order).wait()), "queued");
+    }
+
+    /// Moves money to or from the first bank's first account, by an escrow of its own.
+    fn shift_by_another_escrow(&self, id: &str, amount: i64) {
+        let [kernel] = self.world.kernels();
+        let escrow = self.world.deploy::<Escrow>(kernel, "other", settlement::escrow::run, ());
+        let [north, west] = [0, 2].map(|it| connect(escrow, NAMES[it], self.ledgers[it]));
+        let legs = vec![Leg::new(north, 1, amount), Leg::new(west, 1, -amount)];
+        let status = escrow.settle(Settlement::new(id, legs)).wait().unwrap();
+        assert_eq!(status.outcome, settlement::Outcome::Committed);
+    }
+
+    fn listed_singly(&self) -> Vec<String> {
+        let (mut ids, mut after) = (Vec::new(), None);
+        loop {
+            let page = self.banks[0].queued(1, after, Some(1)).wait().unwrap();
+            ids.extend(page.rows.into_iter().map(|it| it.id));
+            after = page.next;
+            if after.is_none() {
+                return ids;
+            }
+        }
+    }
+}
+
+#[test]
+fn what_was_queued_while_the_hub_was_away_does_not_take_the_heads_funds() {
+    for is_bank_crashed in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        scheme.pay(0, "all", "cy@west", OPENING);
+        world.crash(scheme.centre.kernel);
+        scheme.queue_to("sweets", "south", 1, 0);
+        world.advance(Duration::from_secs(1));
+        scheme.queue_to("wages", "south", 1000, 255);
+        scheme.shift_by_another_escrow("funds", 1000);
+        if is_bank_crashed {
+            world.crash_and_restart(scheme.kernels[0]);
+        }
+        world.restart(scheme.centre.kernel);
+        assert_eq!(scheme.fates(["wages", "sweets"]), ["committed", "queued"]);
+    }
+}
+
+#[test]
+fn a_funded_payment_that_has_left_is_listed_first() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    world.crash(scheme.centre.kernel);
+    scheme.queue_to("sweets", "south", 1, 0);
+    world.advance(Duration::from_secs(1));
+    scheme.queue_to("last", "south", 1, 0);
+    scheme.queue_to("wages", "south", 1000, 255);
+    for _ in 0..5 {
+        assert_eq!(scheme.listed_singly(), ["sweets", "wages", "last"]);
+        world.advance(A_WHILE);
+    }
+}
+
+#[test]
+fn a_payment_that_is_queued_during_a_pass_keeps_its_priority() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    world.cut(scheme.kernels[1], scheme.directory);
+    scheme.restore(&scheme.back_up(SOUTH));
+    world.cut(scheme.centre.kernel, scheme.kernels[2]);
+    for (id, ledger, priority) in [("away", "south", 5), ("slow", "west", 1), ("small", "north", 0)] {
+        scheme.queue_to(id, ledger, 10, priority);
+    }
+    world.advance(Duration::from_secs(1));
+    scheme.queue_to("wages", "north", 5000, 9);
+    world.heal();
+    assert_eq!(scheme.fates(["wages", "small"]), ["queued"; 2]);
+}
+
+#[test]
+fn a_restored_bank_pays_nothing_ahead_of_what_it_has_yet_to_get_back() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let limit =
+        |limit| scheme.ledgers[0].mandate("hub", Terms { debit: Accounts::all(), credit: None, limit });
+    limit(1).wait().unwrap();
+    scheme.queue_to("sweets", "south", 10, 0);
+    world.advance(A_WHILE);
+    let backups = scheme.back_up(NORTH);
+    // The log comes back in pages.
+    (0..300).for_each(|nth| scheme.queue_to(&format!("filler{nth}"), "south", 5000, 0));
+    scheme.queue_to("wages", "south", 1001, 9);
+    limit(u64::MAX).wait().unwrap();
+    world.cut(scheme.kernels[0], scheme.directory);
+    scheme.restore(&backups);
+    world.heal();
+    assert_eq!(scheme.fates(["wages", "sweets"]), ["queued"; 2]);
+}
+
+#[test]
+fn a_bank_that_has_gone_silent_holds_up_no_payment_to_another() {
+    for silence in [Duration::ZERO, 4 * A_WHILE] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        world.crash(scheme.kernels[1]);
+        scheme.banks[0].pay(Order { account: 2, ..order_to("first", "south", 1, 1) });
+        world.advance(silence);
+        for nth in 0..30 {
+            scheme.queue_to(&format!("south{nth}"), "south", 33, 0);
+        }
+        scheme.queue_to("fits", "west", 10, 0);
+        scheme.queue_to("waits", "west", 10, 0);
+        assert_eq!(scheme.fates(["fits", "waits"]), ["committed", "queued"], "{silence:?}");
+        world.restart(scheme.kernels[1]);
+        world.advance(A_WHILE);
+        assert_eq!(scheme.fates(["south0", "south29", "waits"]), ["committed", "committed", "queued"]);
+    }
+}
+
+#[test]
+fn a_short_payment_to_no_bank_holds_up_no_other() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.queue_to("typo", "suoth", 5000, 9);
+    scheme.queue_to("rent", "south", 10, 0);
+    assert_eq!(scheme.fates(["typo", "rent"]), ["refused no_bank", "committed"]);
+}
+
+#[test]
+#[should_panic = "refunded timed_out"]
+fn known_issue_a_queued_payment_that_has_left_times_out_long_before_its_deadline() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    world.crash(scheme.kernels[1]);
+    scheme.queue_to("rent", "south", 10, 0);
+    world.advance(4 * A_WHILE);
+    world.restart(scheme.kernels[1]);
+    assert_eq!(scheme.fates(["rent"]), ["committed"]);
+}

@@ -66,7 +66,7 @@ fn a_request_is_paid_once_and_stays_declined_after_any_loss() {
         scheme.restore(if is_backed_up { &late } else { &early });
         scheme.move_to_a_spare_hub();
         ask("b");
-        payer.set_aliases(vec![alias("ann", 2, "Ann Archer")]).wait().unwrap();
+        payer.set_aliases(vec![moved(alias("ann", 2, "Ann Archer"), 1)]).wait().unwrap();
         assert_eq!(ask("a"), RequestState::Paid, "{lost}");
         assert_eq!(fate(payer.accept(1, full("a")).wait()), "committed");
         assert_eq!(fate(payer.accept(1, full("b")).wait()), "refunded request_declined", "{lost}");
@@ -97,7 +97,7 @@ fn a_paid_request_is_not_opened_again_once_its_payers_bank_has_pruned_it() {
     let ask = || payee.request(request("a", 10, scheme.in_an_hour())).wait().unwrap().state;
     ask();
     payer.accept(1, full("a")).wait().unwrap();
-    payer.set_aliases(vec![alias("ann", 2, "Ann Archer")]).wait().unwrap();
+    payer.set_aliases(vec![moved(alias("ann", 2, "Ann Archer"), 1)]).wait().unwrap();
     scheme.restore(&backups);
     for bank in [payer, payee] {
         while !bank.prune(world.now()).wait().unwrap() {}

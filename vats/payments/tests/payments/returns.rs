@@ -65,7 +65,7 @@ fn a_refunded_part_stays_refunded_when_the_only_parties_that_knew_are_lost() {
     Centre::new(&world, scheme.directory, scheme.ledgers, scheme.banks);
     assert_eq!(give(2), "committed");
     scheme.restore(&backups);
-    assert_eq!([give(2), give(1)], ["committed", "refunded refunded_before"]);
+    assert_eq!([give(2), give(1)], ["committed", "error: refunded_before"]);
     assert_eq!(scheme.balances(), [OPENING; 3]);
 }
 

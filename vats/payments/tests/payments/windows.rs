@@ -219,3 +219,23 @@ fn a_window_that_has_been_cut_is_not_shown_as_open() {
     let open = hub.window(None).wait().unwrap();
     assert_eq!((open.number, open.positions[0].net), (3, -500));
 }
+
+#[test]
+fn what_the_next_window_takes_back_is_listed_in_both() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (hub, backups) = (scheme.centre.hub, scheme.back_up(NORTH | SOUTH | HUB));
+    scheme.pay(0, "lost", "bo@south", 5);
+    hub.close_window(1).wait().unwrap();
+    scheme.restore(&backups);
+    world.advance(HOUR / 6);
+    hub.close_window(2).wait().unwrap();
+    for (number, net) in [(1, 5), (2, -5)] {
+        let position = scheme.banks[1].window(Some(number)).wait().unwrap().positions.remove(0);
+        let rows = scheme.banks[1].window_payments(number, None, None).wait().unwrap().rows;
+        assert_eq!(
+            (position.net, rows),
+            (net, vec![Netted { id: "carried~1".into(), amount: net, payer: None }])
+        );
+    }
+}

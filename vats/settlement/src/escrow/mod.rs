@@ -586,11 +586,12 @@ impl Escrow {
         self.party().update(Party::unfollow);
     }
 
-    /// For the vat beside it. As `outcomes`, each with its `attempt`.
+    /// For the vat beside it. As `outcomes`, each with its `attempt`, and each leg at the ledger that has its account.
     pub fn tried_outcomes(&self, after: Option<Cursor>, limit: usize) -> Result<Page<Decided, Cursor>> {
         let mut page = self.outcomes(after, Some(limit), None)?;
         for row in &mut page.rows {
             row.attempt = self.outcomes.get(&row.number).map(|it| it.0).filter(|it| self.tries.contains(it));
+            self.name_keepers(row);
         }
         Ok(page)
     }
@@ -652,6 +653,12 @@ impl Escrow {
     pub fn home_teller(&mut self, this: Ref<Self>, ledger: String) -> Result<Ref<Teller>> {
         self.new_teller(this, ledger, Accounts::all())
             .inspect(|teller| self.home_tellers.insert(&teller.fingerprint(), &()))
+    }
+
+    /// For a hub: the ranges that were last given to `split`.
+    pub fn split_of(&self, ledger: String) -> Result<Vec<(u64, String)>> {
+        crate::check_name(&ledger, "a ledger's")?;
+        self.check_has_log().map(|()| self.splits.get(&ledger).unwrap_or_default())
     }
 
     /// For a hub: what has become of a split-off account's ID, by the ledger that keeps it. It changes nothing.

@@ -80,12 +80,15 @@ impl Escrow {
             return false;
         }
         let sorted = |legs: Vec<(u64, i64, Label)>| {
-            let name = |label: Label| match self.named(label.clone()) {
+            let name = |account, label: Label| match self.named(label.clone()) {
                 Label::Connected(name) if name == GONE => label,
+                Label::Connected(name) => Label::Connected(self.keeper_of(&name, account).unwrap_or(name)),
                 named => named,
             };
-            let mut legs: Vec<_> =
-                legs.into_iter().map(|(account, amount, label)| (account, amount, name(label))).collect();
+            let mut legs: Vec<_> = legs
+                .into_iter()
+                .map(|(account, amount, label)| (account, amount, name(account, label)))
+                .collect();
             legs.sort_unstable();
             legs
         };

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Escrow,
+    Decided, Escrow, Label,
     attempt::Part,
     links::{Link, unavailable},
 };
@@ -116,6 +116,20 @@ impl Escrow {
         split.into_iter().rfind(|(first, _)| *first <= account).map(|it| it.1).filter(|it| it != ledger)
     }
 
+    /// Names each leg of an outcome by the ledger that has its account, since mandates and their limits are that one's.
+    pub(super) fn name_keepers(&self, row: &mut Decided) {
+        let Some(attempt) = row.attempt.filter(|_| self.has_splits).and_then(|it| self.attempt(it)) else {
+            return;
+        };
+        for part in attempt.terms.parts.iter().filter(|part| part.named.is_some()) {
+            for it in &part.moves {
+                if let Some(leg) = row.legs.get_mut(it.leg as usize) {
+                    leg.ledger = Label::Connected(part.ledger.clone());
+                }
+            }
+        }
+    }
+
     /// Adds a leg at the ledger that its client has named, and returns its part.
     pub(super) fn route(
         &mut self,
@@ -129,8 +143,9 @@ impl Escrow {
         named.as_deref().map(|name| self.connected(name)).transpose()?;
         let part = match routes.find(&ledger) {
             Some(part) => {
+                // A part has one name. It must be each payer's, since that is whose own an ID is.
                 ensure!(
-                    routes.parts[part].named == named,
+                    routes.parts[part].named == named || leg.amount > 0,
                     "an earlier leg names the ledger `{ledger}` in another way"
                 );
                 part

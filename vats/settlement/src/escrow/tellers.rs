@@ -164,5 +164,9 @@ pub(super) async fn split_off_id_state(this: Ref<Escrow>, id: &str, payer: &Side
     let address = this.read(|escrow| escrow.find_link(&keeper).map(|it| it.address)).ok_or_else(silent)?;
     let agent = granted::<LedgerAgent>(&address, party::GRANT).with_expiry(PATIENCE);
     let answer = timeout(PATIENCE, agent.id_state(&keeper, payer.account, id)).await;
-    answer.ok().and_then(Result::ok).ok_or_else(silent)
+    let state = answer.ok().and_then(Result::ok).ok_or_else(silent)?;
+    let why = || {
+        format!("`{keeper}` says whether it has paid `{id}` only to an escrow that may debit that account")
+    };
+    state.map(Some).ok_or_else(|| Cause::LedgerUnavailable.refusal(why()))
 }

@@ -19,9 +19,15 @@ public record Bank(Client client, Ref ref) {
     NOTHING
   }
 
-  /** Case and spaces in an alias do not count. */
+  /** Case and spaces in an alias do not count. {@code movedFrom} is the account that it is to leave. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Alias(String alias, long account, String name, Reveal reveal) {
+  public record Alias(
+      String alias, long account, String name, Reveal reveal,
+      @JsonProperty("moved_from") Long movedFrom) {
+    public Alias(String alias, long account, String name, Reveal reveal) {
+      this(alias, account, name, reveal, null);
+    }
+
     public Alias(String alias, long account, String name) {
       this(alias, account, name, null);
     }

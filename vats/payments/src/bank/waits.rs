@@ -1,0 +1,56 @@
+//! What a slow payment waited for at its bank, for `vatkeep why`. Its escrow knows only the time from its submission on.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Bank, OrderKey};
+use crate::messages::Outcome;
+
+/// As in an escrow's timeline.
+const SLOW_MS: u64 = 250;
+/// Of one payment.
+const MOST_KEPT: usize = 8;
+
+#[record(compact)]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Wait {
+    pub whom: String,
+    /// What that was to do.
+    pub what: String,
+    pub ms: u64,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Evidence {
+    pub status: Standing,
+    pub account: u64,
+    /// Longest first.
+    pub waits: Vec<Wait>,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Standing {
+    pub id: String,
+    pub outcome: Outcome,
+}
+
+pub(super) fn note(bank: Ref<Bank>, key: &OrderKey, whom: &str, what: &str, ms: u64) {
+    if ms < SLOW_MS {
+        return;
+    }
+    bank.update(|bank| {
+        let mut waits = bank.waits.get(key).unwrap_or_default();
+        waits.push(Wait { whom: whom.to_owned(), what: what.to_owned(), ms });
+        waits.sort_by_key(|it| std::cmp::Reverse(it.ms));
+        waits.truncate(MOST_KEPT);
+        bank.waits.insert(key, &waits);
+    });
+}
+
+impl Bank {
+    pub(super) fn evidence_of(&self, key: &OrderKey) -> Option<Evidence> {
+        let status = Standing { id: key.1.clone(), outcome: self.order(key)?.payment.outcome };
+        Some(Evidence { status, account: key.0, waits: self.waits.get(key)? })
+    }
+}
