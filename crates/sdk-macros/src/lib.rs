@@ -2,6 +2,7 @@
 
 mod captures;
 mod data;
+mod maps;
 mod methods;
 mod packed;
 mod shape;
@@ -39,6 +40,18 @@ pub fn record(options: TokenStream, item: TokenStream) -> TokenStream {
 #[proc_macro_attribute]
 pub fn object(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(state::object(options.into(), parse_macro_input!(item)))
+}
+
+/// Makes a struct a part of an object, with `Map`s of its own, so that its methods see nothing else. The object's field
+/// needs `#[section]` too.
+///
+/// Its maps are the object's, under their own names, so one can move into a section or out of it with no migration. Its other
+/// fields are stored as a record's would be. With none, give the object's field `#[serde(skip)]`. With one,
+/// `#[serde(transparent)]` on the section stores just that.
+#[proc_macro_attribute]
+pub fn section(options: TokenStream, item: TokenStream) -> TokenStream {
+    parse_macro_input!(options as syn::parse::Nothing);
+    expand(state::section(parse_macro_input!(item)))
 }
 
 /// Makes an object's `pub` methods callable, and defines the trait `<Type>Calls`, through which they are called.

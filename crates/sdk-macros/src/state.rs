@@ -1,14 +1,14 @@
-//! `#[record]` and `#[object]`. Class and map numbers are hashes of names, and are stored: the hash must not change.
+//! `#[record]`, `#[object]` and `#[section]`. Class and map numbers are hashes of names, and are stored: the hash must not change.
 
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
-use syn::{Data, DeriveInput, Error, Field, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
+use syn::{DeriveInput, Error, LitInt, LitStr, Result, Type, parse::Parser, parse_quote};
 
-use crate::{data, packed, shape};
+use crate::{data, maps, packed, shape};
 
 #[derive(Default)]
-struct Options {
-    name: Option<LitStr>,
+pub struct Options {
+    pub name: Option<LitStr>,
     version: Option<LitInt>,
     from: Option<Type>,
     compact: bool,
@@ -18,7 +18,7 @@ struct Options {
 }
 
 impl Options {
-    fn parse(tokens: TokenStream) -> Result<Self> {
+    pub fn parse(tokens: TokenStream) -> Result<Self> {
         let mut options = Self { tokens: tokens.clone(), ..Self::default() };
         syn::meta::parser(|meta| {
             match meta.path.require_ident()?.to_string().as_str() {
@@ -48,7 +48,7 @@ impl Options {
 }
 
 /// FNV-1a.
-fn hash(name: &str) -> u32 {
+pub fn hash(name: &str) -> u32 {
     name.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
@@ -169,64 +169,13 @@ pub fn record(options: TokenStream, item: DeriveInput) -> Result<TokenStream> {
     }
 }
 
-/// The stored name of a field that is a map, and whether that is stated.
-fn map_name(field: &mut Field) -> Result<Option<(String, bool)>> {
-    let marked = field.attrs.iter().position(|attribute| attribute.path().is_ident("map"));
-    let named = match marked.map(|place| field.attrs.remove(place).meta) {
-        Some(syn::Meta::List(list)) => Options::parse(list.tokens)?.name,
-        _ => None,
-    };
-    let is_map =
-        marked.is_some() || crate::methods::last_segment(&field.ty).is_some_and(|last| last.ident == "Map");
-    let own = field.ident.as_ref().map(ToString::to_string);
-    Ok(named.map(|name| (name.value(), true)).or(own.zip(Some(false))).filter(|_| is_map))
-}
-
 pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream> {
     let options = Options::parse(options)?;
-    let name = item.ident.clone();
-    let fields = match &mut item.data {
-        Data::Struct(syn::DataStruct { fields: syn::Fields::Named(fields), .. })
-            if item.generics.params.is_empty() =>
-        {
-            &mut fields.named
-        }
-        _ => {
-            return Err(Error::new_spanned(name, "an object is a struct with braces and no type parameters"));
-        }
-    };
-    let (mut maps, mut numbers, mut names, mut shapes) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    for field in fields {
-        let Some((stored_name, is_stated)) = map_name(field)? else { continue };
-        let number = hash(&stored_name);
-        if stored_name.is_empty() {
-            return Err(Error::new_spanned(field, "a map's name cannot be empty"));
-        }
-        if numbers.contains(&number) {
-            return Err(Error::new_spanned(field, "this map has the same number as another; rename it"));
-        }
-        field.attrs.push(parse_quote!(#[serde(skip)]));
-        maps.push(field.ident.clone());
-        numbers.push(number);
-        let of = shape::of_type(&field.ty);
-        shapes.push(
-            quote!(::vatkeep_sdk::__private::MapField { name: #stored_name, is_stated: #is_stated, of: #of }),
-        );
-        names.push(stored_name);
-    }
+    let maps::Code { binding, sampling, own, sections } = maps::take(&mut item, "an object")?;
+    let name = &item.ident;
     let text = options.name.as_ref().map_or_else(|| name.to_string(), LitStr::value);
     let (class, is_stated) = (hash(&text), options.name.is_some());
-    let binding = quote! {
-        fn bind(&mut self, _owner: ::vatkeep_sdk::abi::Handle) {
-            #(self.#maps.bind(_owner, #numbers);)*
-        }
-
-        #[inline(always)]
-        fn assert_bound(&self, _owner: ::vatkeep_sdk::__private::Owner) {
-            #(self.#maps.assert_bound(_owner, #numbers, #names);)*
-        }
-    };
-    let (stored, imports) = (stored(&options, &item, &binding)?, shape::imports());
+    let stored = stored(&options, &item, &binding)?;
     Ok(quote! {
         #stored
 
@@ -234,15 +183,35 @@ pub fn object(options: TokenStream, mut item: DeriveInput) -> Result<TokenStream
             const NAME: &'static str = #text;
             const IS_STATED: bool = #is_stated;
             const CLASS: u32 = #class;
-            #[allow(unused)]
-            const MAPS: &'static [::vatkeep_sdk::__private::MapField] = {
-                #imports
-                &[#(#shapes),*]
-            };
+            const MAPS: &'static [&'static [::vatkeep_sdk::__private::MapField]] =
+                &[#own #(, <#sections as ::vatkeep_sdk::__private::Section>::MAPS)*];
 
-            fn sample_maps(&self, _is_wanted: fn(&str) -> bool) {
-                #(if _is_wanted(#names) { self.#maps.sample(#names) })*
-            }
+            #sampling
+        }
+
+        const _: () = assert!(
+            ::vatkeep_sdk::__private::distinct_maps(<#name as ::vatkeep_sdk::Object>::MAPS),
+            "two maps of this object and its sections have the same number; rename one"
+        );
+    })
+}
+
+pub fn section(mut item: DeriveInput) -> Result<TokenStream> {
+    let maps::Code { binding, sampling, own, sections } = maps::take(&mut item, "a section")?;
+    if let Some(inner) = sections.first() {
+        return Err(Error::new_spanned(inner, "a section cannot have sections"));
+    }
+    crate::methods::refuse_hashing(item.to_token_stream())?;
+    let (name, derived) = (&item.ident, derived(&Options::default(), &item));
+    Ok(quote! {
+        #derived
+
+        impl ::vatkeep_sdk::__private::Section for #name {
+            const MAPS: &'static [::vatkeep_sdk::__private::MapField] = #own;
+
+            #[inline(always)]
+            #binding
+            #sampling
         }
     })
 }

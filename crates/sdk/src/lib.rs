@@ -79,7 +79,7 @@ pub use serde_bytes::ByteBuf as Bytes;
 pub use stored::{Object, Stored};
 pub use vat::{Cancelled, Reply, Restart, SendFailure, TakeOver, Vat};
 pub use vatkeep_abi::{self as abi, Code, Effect};
-pub use vatkeep_sdk_macros::{methods, object, record, tail, tails};
+pub use vatkeep_sdk_macros::{methods, object, record, section, tail, tails};
 pub use wait::{Elapsed, Wait, first, join, join_all, sleep, sleep_until, timeout, timeout_at, try_join_all};
 
 /// What nearly every vat uses.
@@ -89,8 +89,8 @@ pub mod prelude {
     pub use crate::{
         Alarm, Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Moment, Promise, Ref, Reply, Resolver,
         Restart, Result, SendFailure, TakeOver, Target, Time, Vat, bail, debug, ensure, error, export, first,
-        incarnation, info, join, join_all, methods, now, object, random, record, sleep, sleep_until, tail,
-        tails, timeout, timeout_at, try_join_all, vat, warn,
+        incarnation, info, join, join_all, methods, now, object, random, record, section, sleep, sleep_until,
+        tail, tails, timeout, timeout_at, try_join_all, vat, warn,
     };
 }
 
@@ -108,7 +108,7 @@ pub mod __private {
         packed::{Packed, read_packed},
         returns::{Kind, OtherKind, Returns},
         schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},
-        stored::{migrate, unknown_version},
+        stored::{Section, distinct_maps, migrate, unknown_version},
         tail::{Last, tail},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run},
     };

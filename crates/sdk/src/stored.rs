@@ -80,11 +80,45 @@ pub trait Object: Stored + Described {
     const IS_STATED: bool;
     #[doc(hidden)]
     const CLASS: u32;
+    /// Its own, and then each section's.
     #[doc(hidden)]
-    const MAPS: &'static [MapField];
+    const MAPS: &'static [&'static [MapField]];
     /// Reads a little of each map whose stored name is wanted.
     #[doc(hidden)]
     fn sample_maps(&self, is_wanted: fn(&str) -> bool);
+}
+
+/// A field of an object that has some of its maps. `#[section]` implements it, as `#[object]` does the same items above.
+pub trait Section {
+    const MAPS: &'static [MapField];
+
+    fn bind(&mut self, owner: Handle);
+    fn assert_bound(&self, owner: Owner);
+    fn sample_maps(&self, is_wanted: fn(&str) -> bool);
+}
+
+/// Whether no two lists have a map's number in common.
+pub const fn distinct_maps(mut lists: &[&[MapField]]) -> bool {
+    const fn has(lists: &[&[MapField]], number: u32) -> bool {
+        let [mut maps, ref rest @ ..] = *lists else { return false };
+        while let [map, further @ ..] = maps {
+            if map.number == number {
+                return true;
+            }
+            maps = further;
+        }
+        has(rest, number)
+    }
+    while let [mut maps, ref rest @ ..] = *lists {
+        while let [map, further @ ..] = maps {
+            if has(rest, map.number) {
+                return false;
+            }
+            maps = further;
+        }
+        lists = rest;
+    }
+    true
 }
 
 #[cold]

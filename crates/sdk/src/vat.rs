@@ -183,7 +183,7 @@ pub struct Class {
     pub(crate) name: &'static str,
     pub(crate) is_stated: bool,
     pub(crate) shape: Type,
-    pub(crate) maps: &'static [MapField],
+    pub(crate) maps: &'static [&'static [MapField]],
     path: fn() -> &'static str,
     methods: &'static str,
     group_end: Option<&'static str>,

@@ -199,7 +199,7 @@ pub(super) fn of_classes(classes: &[Class]) -> Vec<Place> {
         let place = Place { is_stated: class.is_stated, ..Place::new("", class.name, Role::Class) };
         lister.add_versions(&place.path, class.shape);
         let maps = [class.name, ".maps"].concat();
-        for &MapField { name, is_stated, of } in class.maps {
+        for &MapField { name, is_stated, of, .. } in class.maps.iter().copied().flatten() {
             let mut map = Place { is_stated, ..Place::new(&maps, name, Role::Map) };
             match of() {
                 Shape::Map(key, value) => {

@@ -41,6 +41,7 @@ pub enum Shape {
 /// One of an object's maps.
 pub struct MapField {
     pub name: &'static str,
+    pub number: u32,
     /// Its author has written that name in `#[map(name)]`.
     pub is_stated: bool,
     pub of: Type,

@@ -19,6 +19,7 @@ mod plain;
 mod renames;
 mod replay;
 mod schemas;
+mod sections;
 mod upgrades;
 mod values;
 mod variants;
