@@ -3,8 +3,11 @@
 - **How it showed:** After `this.state = FROZEN`, `this.state === FROZEN` was false.
 - **Cause:** Storing copies it, and a frozen value was taken to have no identity.
 - **Fix:** A comparison of a constant with an equal value from storage traps, by a hook in QuickJS. So does a lookup in a constant `Map` or `Set`. To trap on storing would have stopped every program that stores its defaults.
-- **Cost:** One more hunk in the engine's patch. A lookup in a `Map` or `Set` that the call itself has filled with constants is not seen, nor is a constant `Uint8Array`.
+- **Cost:** One more hunk in the engine's patch.
 - **Test:** `a_stored_copy_of_a_constant_is_never_told_from_it_in_silence` in crates/typescript/tests/typescript/objects.rs, seen to fail without the fix.
 - **Its own fault:** The test of this fix found that a sound deep comparison traps too, if it begins with `===`. The engine cannot tell the two apart. The fix stays, since a wrong answer is worse than a trap, and that is a known issue.
 - **Tried, and undone:** Storing each constant with its name made its copy `===` to it, and cured the trap. But the independent test of that change found that two copies were then one object that changed apart:
   a `Set` paid one wallet of three, which 0.6 gets right. A row with 7,000 copies could not be read. Those are worse than the trap.
+- **Sets and maps:** Each now notes whether its keys include constants or stored copies. A miss by one of the other kind compares it with every key, which traps if one is alike. That replaces the wrappers on constant sets, and covers bytes.
+  `no_set_or_map_misses_a_stored_copy_of_a_constant_in_silence` failed without it.
+- **Left:** After an upgrade has changed the constant, the copy is another value, and `===` is false. A trap on every comparison of a constant with stored data would stop `(this.own ?? DEFAULTS) === DEFAULTS`, which is sound.

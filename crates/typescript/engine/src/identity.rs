@@ -1,7 +1,8 @@
-//! A constant is stored as a copy, which `===` would tell from it. Such a comparison traps.
+//! A constant is stored as a copy, which `===`, a `Map` or a `Set` would tell from it. Such a comparison traps.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::ffi::c_int;
 
 use rquickjs_sys::JSValue;
 
@@ -11,7 +12,13 @@ thread_local! {
     static CONSTANTS: RefCell<BTreeSet<Js>> = const { RefCell::new(BTreeSet::new()) };
     /// The objects and arrays that this crank has read from storage.
     static COPIES: RefCell<Vec<Js>> = const { RefCell::new(Vec::new()) };
+    /// They move here when one is looked for, which most cranks never do.
+    static SORTED_COPIES: RefCell<BTreeSet<Js>> = const { RefCell::new(BTreeSet::new()) };
 }
+
+// quickjs.patch has these too.
+const CONSTANT: c_int = 1;
+const COPY: c_int = 2;
 
 pub fn note_constants(all: Js) {
     CONSTANTS.set(all.items().collect());
@@ -21,7 +28,28 @@ pub fn note_copy(copy: Js) {
     COPIES.with_borrow_mut(|all| all.push(copy));
 }
 
-/// QuickJS calls it with two objects that it has found to differ, if one is frozen.
+fn is_copy(object: Js) -> bool {
+    SORTED_COPIES.with_borrow_mut(|sorted| {
+        sorted.extend(COPIES.take());
+        sorted.contains(&object)
+    })
+}
+
+/// QuickJS asks it of a `Map`'s or a `Set`'s keys. It compares a key that it misses with those of the other origin.
+#[unsafe(no_mangle)]
+extern "C" fn vat_origin(object: JSValue) -> c_int {
+    // SAFETY: it is an argument from QuickJS.
+    let object = unsafe { Js::keep(object) };
+    if !crate::vat::is_loaded() || CONSTANTS.with_borrow(|all| all.contains(&object)) {
+        CONSTANT
+    } else if is_copy(object) {
+        COPY
+    } else {
+        0
+    }
+}
+
+/// QuickJS calls it with two objects that it has found to differ, if one is frozen or is bytes.
 #[unsafe(no_mangle)]
 extern "C" fn vat_told_apart(one: JSValue, other: JSValue) {
     // SAFETY: they are arguments from QuickJS.
@@ -31,9 +59,10 @@ extern "C" fn vat_told_apart(one: JSValue, other: JSValue) {
         [false, true] => one,
         _ => return,
     };
-    if are_alike(one, other, 0) && COPIES.with_borrow(|all| all.contains(&copy)) {
+    if are_alike(one, other, 0) && is_copy(copy) {
         crate::fault::trap(
-            "a constant is stored as a copy, so it cannot be compared with what was stored; compare a property",
+            "a constant is stored as a copy, so it cannot be compared with what was stored; \
+             store and compare a name or a number",
         );
     }
 }

@@ -164,6 +164,16 @@ pub fn rejection(Rejection { code, effect, message, data }: &Rejection) -> Js {
 impl Promise {
     /// It is to leave as a promise of this type, and its holder will get all of its value.
     pub fn check_is_within(&self, of: TypeId) {
+        if compare::drops(self.cut_to.get(), of) {
+            fault::trap(
+                "this promise's value may have more in it than is declared where it goes; await it first, \
+                 or declare that value as `unknown` to pass all of it on",
+            );
+        }
+    }
+
+    /// It stays in this vat, so only its declared type counts.
+    pub fn check_can_be_stored(&self, of: TypeId) {
         if self.result.get() != UNKNOWN && compare::drops(self.result.get(), of) {
             fault::trap("this promise's value has more in it than is declared where it goes; await it first");
         }

@@ -214,8 +214,10 @@ impl Reader {
             (Type::Own(class), Item::Ref(handle)) => !is_promise(handle) && self.is_of_class(handle, *class),
             (Type::Ref(_) | Type::Resolver(_), Item::Ref(handle)) => !is_promise(handle),
             (Type::Promise(of), Item::Ref(handle)) => {
-                if self.is_written {
-                    promises::known(handle).inspect(|it| it.check_is_within(*of));
+                match promises::known(handle).filter(|_| self.is_written) {
+                    Some(promise) if self.is_message() => promise.check_is_within(*of),
+                    Some(promise) => promise.check_can_be_stored(*of),
+                    None => {}
                 }
                 is_promise(handle)
             }

@@ -114,13 +114,17 @@ pub fn call(
             (arguments, most_exact(&results, method))
         }
     };
+    let own_class = OBJECTS.of(target).and_then(|object| object.last_class.get());
+    let own_signature = own_class.and_then(|class| declared_by_class(class, method));
     let target = handle(target);
     helpers::note_change();
     let promise = history::handle_step(|host| match expiry_ms {
         None => host.call(target, method, arguments),
         Some(span_ms) => host.call_expiring(target, method, arguments, span_ms),
     });
-    promises::seen_as(&PROMISES, promise, result).js
+    let promise = promises::seen_as(&PROMISES, promise, result);
+    promise.cut_to.set(own_signature.map_or(UNKNOWN, |signature| signature.result));
+    promise.js
 }
 
 /// Returns the error to throw, if backpressure refuses it.

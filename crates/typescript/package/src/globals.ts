@@ -91,20 +91,6 @@ const isIterator = (value: object): boolean =>
 
 const isObject = (value: unknown): boolean => Object(value) === value;
 
-/** A lookup by hash would miss a constant's stored copy, where a comparison traps. */
-function compareKeysOnLookup(collection: Map<unknown, unknown> | Set<unknown>): void {
-  const keys = [...collection.keys()].filter(isObject);
-  const has = collection.has.bind(collection);
-  for (const name of ["get", "has"].filter((name) => keys.length > 0 && name in collection)) {
-    const lookUp = Reflect.get(collection, name) as (key: unknown) => unknown;
-    const value = (key: unknown): unknown => {
-      if (isObject(key) && !has(key)) keys.includes(key);
-      return lookUp.call(collection, key);
-    };
-    Reflect.defineProperty(collection, name, { value });
-  }
-}
-
 /** A package's objects are left alone, since they may keep caches. */
 function freezeConstants(): void {
   const own = new Set<unknown>([null, Object.prototype, Array.prototype]);
@@ -129,10 +115,8 @@ function freezeConstants(): void {
     const prototype: unknown = Object.getPrototypeOf(value);
     const isOwn = typeof value === "function" ? own.has(value) : own.has(prototype) || all.has(prototype);
     if (changers.length === 0 && !isOwn) continue;
-    if (value instanceof Map || value instanceof Set) {
+    if (value instanceof Map || value instanceof Set)
       value.forEach((item: unknown, key: unknown) => all.add(item).add(key));
-      compareKeysOnLookup(value);
-    }
     for (const key of Reflect.ownKeys(value)) {
       if (typeof value !== "function" || key !== "prototype")
         all.add(Object.getOwnPropertyDescriptor(value, key)?.value);

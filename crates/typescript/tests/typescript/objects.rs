@@ -146,12 +146,37 @@ fn known_issue_a_deep_comparison_of_stored_data_with_an_equal_constant_traps() {
 }
 
 #[test]
-#[should_panic = "false in silence"]
-fn known_issue_a_set_that_the_call_has_filled_misses_a_stored_copy_of_a_constant() {
-    // In a very small set the two share a bucket, so they are compared, which traps.
-    let source =
-        class("fees = USUAL; isUsual() { return new Set([USUAL, ...Array(1000).keys()]).has(this.fees) }");
+fn no_set_or_map_misses_a_stored_copy_of_a_constant_in_silence() {
+    // In a very small set the two share a bucket, so they are compared anyway.
+    let constants = "const [USUAL, OTHER, KEY] = [{ card: 1 }, { card: 2 }, Uint8Array.of(7)];
+        const many = (first: unknown) => [first, ...Array(1000).keys()];";
+    let source = class(
+        "fees: { card: number } = USUAL; key: Uint8Array = KEY;
+        has() { return new Set(many(USUAL)).has(this.fees) } reversed() { return new Set(many(this.fees)).has(USUAL) }
+        added() { return new Set(many(USUAL)).add(this.fees).size } taken() { return new Set(many(USUAL)).delete(this.fees) }
+        got() { return new Map(many(USUAL).map((it) => [it, 5])).get(this.fees) }
+        bytes() { return this.key === KEY }
+        others() { return [new Set(many(OTHER)).has(this.fees), new Set(many(this.fees)).has(this.fees), new Set(many(USUAL)).has({ card: 1 })] }",
+    );
     let (world, [kernel, _]) = world();
-    let desk = deploy(&world, kernel, &module(&format!("const USUAL = {{ card: 1 }}; {source}")));
+    let desk = deploy(&world, kernel, &module(&format!("{constants} {source}")));
+    assert_eq!(desk.ask("others", ()), serde_json::json!([false, true, false]));
+    for method in ["has", "reversed", "added", "taken", "got", "bytes"] {
+        desk.fails(method, (), Code::Trapped, "store and compare a name or a number");
+    }
+}
+
+#[test]
+#[should_panic = "false in silence"]
+fn known_issue_a_stored_copy_is_not_a_constant_that_an_upgrade_has_changed() {
+    let with = |usual: &str| {
+        let members =
+            "fees?: { card: number }; keep() { this.fees = USUAL } isUsual() { return this.fees === USUAL }";
+        module(&format!("const USUAL = {usual}; {}", class(members)))
+    };
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &with("{ card: 1 }"));
+    desk.ask("keep", ());
+    world.upgrade(kernel, "vat", &with("{ card: 2 }")[..], ()).unwrap();
     assert_ne!(desk.call("isUsual", ()).wait(), Ok(false), "false in silence");
 }

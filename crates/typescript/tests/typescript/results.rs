@@ -155,16 +155,28 @@ fn a_local_type_is_not_taken_for_one_of_the_top_level() {
 }
 
 #[test]
-#[should_panic = "a promise within a message gave all of its value"]
-fn known_issue_another_vats_promise_within_a_message_is_not_cut() {
+fn a_promise_leaves_only_if_its_value_can_have_no_undeclared_property() {
     let source = class(
         "ticket(bank: Ref<Bank>): [Sent<Name>] { return [E(bank).customer()] }
-        async redeem(bank: Ref) { return (await call<[Sent<unknown>]>(this, 'ticket', bank))[0] }",
+        followed(bank: Ref<Bank>) { const { promise, resolver } = openPromise<Name>(); resolver.fulfil(E(bank).customer()); return promise }
+        sent(bank: Ref<Bank>) { return E(this).take([E(bank).customer()]) } take(it: [Sent<Name>]): void {}
+        kept?: Sent<Name>; keep(bank: Ref<Bank>) { this.kept = E(bank).customer() } shown(): [Sent<Name>] { return [this.kept!] }
+        async awaited() { return this.kept }
+        whole(bank: Ref<Bank>): [Sent<unknown>] { return [E(bank).customer()] }
+        name(): Name { return { name: 'ann' } } own(bank: Ref): [Sent<Name>] { return [E(this).name()] }
+        async redeem(method: string, bank: Ref) { return (await call<[Sent<unknown>]>(this, method, bank))[0] }",
     );
     let (world, [near, far]) = world();
     let desk = deploy(&world, near, &module(&format!("{NAMES} {source}")));
-    let got = desk.ask("redeem", (deploy(&world, far, &module(&class(BANK))).reference(),));
-    assert_eq!(got, json!({ "name": "ann" }), "a promise within a message gave all of its value");
+    let bank = deploy(&world, far, &module(&class(BANK))).reference();
+    for method in ["ticket", "followed", "sent"] {
+        desk.fails(method, (bank,), Code::Trapped, "await it first…`unknown`");
+    }
+    desk.ask("keep", (bank,));
+    desk.fails("shown", (), Code::Trapped, "await it first");
+    assert_eq!(desk.ask("awaited", ()), json!({ "name": "ann" }));
+    assert_eq!(desk.ask("redeem", ("own", bank)), json!({ "name": "ann" }));
+    assert_eq!(desk.ask("redeem", ("whole", bank)), json!({ "name": "ann", "pin": 4711 }));
 }
 
 #[test]
