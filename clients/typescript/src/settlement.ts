@@ -62,9 +62,12 @@ export interface Party {
 export interface Entry {
   number: number;
   at: number | null;
+  /** If a restore has left `at` a guess: the earliest and the latest that it can be. */
+  between?: [number, number];
   account: bigint;
   amount: bigint;
-  balance: bigint;
+  /** `null` for a line that a recovery wrote. */
+  balance: bigint | null;
   /** `null` for an opening balance. */
   id: string | null;
   payer?: Party;
@@ -152,6 +155,8 @@ export interface Controls {
   closed: boolean;
   limits: { payment: bigint | null; day: bigint | null; day_starts_ms: number };
   paid_today: bigint;
+  /** The part of that which a restore gave back, and which may have been paid earlier. */
+  doubtful?: bigint;
 }
 
 /** The methods by which an escrow's or a ledger's root recovers. */

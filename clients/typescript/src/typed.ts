@@ -3,7 +3,7 @@
 import type { Client } from "./client.js";
 import type { Ref } from "./values.js";
 
-const WIDE = new Set("account amount balance held incoming net paid_today payment day".split(" "));
+const WIDE = new Set("account amount balance held incoming net paid_today doubtful payment day".split(" "));
 
 /** Accounts and amounts in its results are always `bigint`, since a sum that mixes the two kinds throws. */
 export abstract class Typed {

@@ -103,12 +103,16 @@ pub struct Entry {
     pub at: Option<u64>,
     pub account: u64,
     pub amount: i64,
-    pub balance: i64,
+    /// `None` for a line that a recovery wrote.
+    pub balance: Option<i64>,
     /// `None` for an opening balance.
     pub id: Option<String>,
     pub payer: Option<Party>,
     pub payee: Option<Party>,
     pub reference: Option<String>,
+    /// If a restore has left `at` a guess: the earliest and the latest that it can be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub between: Option<(u64, u64)>,
 }
 
 /// Part of a statement. Pass `next` back for the rest.
@@ -266,6 +270,9 @@ pub struct Controls {
     pub closed: bool,
     pub limits: Limits,
     pub paid_today: u64,
+    /// The part of that which a restore gave back, and which may have been paid earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubtful: Option<u64>,
 }
 
 /// The ledger asks the vat at the address `hook` about legs that credit or debit these ranges of accounts.

@@ -325,7 +325,8 @@ pub struct Entry {
     pub leg: Option<usize>,
     pub account: u64,
     pub amount: i64,
-    pub balance: i64,
+    /// `None` for a line that a recovery wrote.
+    pub balance: Option<i64>,
 }
 
 /// A row of an escrow's `outcomes`.

@@ -28,13 +28,22 @@ pub enum Cursor {
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Source {
     pub address: String,
-    /// When the vat was upgraded from version 0.6, if it was.
+    /// If the vat has run version 0.6: a worker before 0.8 gives rows up to this time the keys of 0.6.
     pub upgraded: Option<Time>,
+    /// When it left 0.6, if it then skipped 0.7. A worker of 0.6 may have outlasted that, and a cursor does not show which worker
+    /// saved it. So `upgraded` has one of 0.7 go on with the keys of 0.6 too, and a later one changes keys as it takes over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_0_6: Option<Time>,
+    /// No row so far has a later time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest: Option<Time>,
 }
 
 impl Source {
-    pub fn here(upgraded: Option<Time>) -> Self {
-        Self { address: vatkeep_sdk::address(), upgraded }
+    pub fn here(upgraded: Option<Time>, has_skipped_0_7: bool, latest: Time) -> Self {
+        let left_0_6 = upgraded.filter(|_| has_skipped_0_7);
+        let upgraded = left_0_6.map_or(upgraded, |_| Some(Time::NEVER));
+        Self { address: vatkeep_sdk::address(), upgraded, left_0_6, latest: left_0_6.map(|_| latest) }
     }
 }
 
@@ -42,7 +51,7 @@ impl Source {
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Parted {
-    /// The last row that both histories have. The follower must undo those after it.
+    /// The last row that both histories are known to have. The follower must undo those after it.
     pub last_shared: u64,
     /// Where to follow on from.
     pub resume: Cursor,
@@ -163,6 +172,21 @@ impl Feed {
         self.tip.latest.max(now())
     }
 
+    /// Whether the clock is behind a time that it has shown before.
+    pub fn is_set_back(&self) -> bool {
+        now() < self.tip.latest
+    }
+
+    pub fn note_clock(&mut self) {
+        self.tip.latest = self.horizon();
+    }
+
+    /// The time of the last row that an earlier incarnation wrote.
+    pub fn time_before_restore<R: Row>(&self, rows: &Map<u64, R>) -> Option<Time> {
+        let number = if self.tip.writer == incarnation() { self.tip.branched_after } else { self.tip.last };
+        self.stamp_of(rows, number).map(|Stamp(at, _)| at)
+    }
+
     /// Than that of the latest row.
     pub fn is_another_second(&self) -> bool {
         now().0 / 1000 != self.tip.latest.0 / 1000
@@ -185,8 +209,16 @@ impl Feed {
 
     /// Returns the new row's number.
     pub fn append<R: Row>(&mut self, rows: &mut Map<u64, R>, row: impl FnOnce(Stamp) -> R) -> u64 {
+        self.append_at(now(), rows, row)
+    }
+
+    pub fn append_at<R: Row>(
+        &mut self,
+        at: Time,
+        rows: &mut Map<u64, R>,
+        row: impl FnOnce(Stamp) -> R,
+    ) -> u64 {
         self.note_incarnation();
-        let at = now();
         (self.tip.last, self.tip.latest) = (self.tip.last + 1, self.tip.latest.max(at));
         rows.insert(&self.tip.last, &row(Stamp(at, self.tip.latest.0 - at.0)));
         self.wake();
@@ -260,8 +292,18 @@ impl Feed {
         // So is the row that a clock was set back from, but the cursor has that row's time.
         let differs =
             |Stamp(own, _)| if shared == number { own != at } else { own > at && own.0 - at.0 != behind };
-        let is_replaced = at != Time(0) && self.stamp_of(rows, shared).is_some_and(differs);
-        ensure!(shared <= self.tip.last && !is_replaced, "{UNKNOWN}");
+        let replaced = self.stamp_of(rows, shared).filter(|stamp| at != Time(0) && differs(*stamp));
+        ensure!(shared <= self.tip.last, "{UNKNOWN}");
+        let shared = match replaced {
+            None => shared,
+            // A clock that was set back explains that too, so only the rows that are no younger count as shared.
+            Some(Stamp(own, _)) if shared < number && own.0 <= at.0.saturating_add(behind) => {
+                let older = self.before(rows, Time(at.0.saturating_add(1))).min(shared);
+                ensure!(self.stamp_of(rows, older).is_none_or(|Stamp(own, _)| own <= at), "{UNKNOWN}");
+                older
+            }
+            Some(_) => bail!("{UNKNOWN}"),
+        };
         if shared == number {
             return Ok(number);
         }

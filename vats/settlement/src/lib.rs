@@ -25,9 +25,9 @@ pub use escrow::{
 pub use feed::{Cursor, Parted, Pruned, Source};
 pub use id::{deal_id, deal_name, earlier_deal_name};
 pub use ledger::{
-    Acceptance, Balance, Controls, Entry, Freeze, Hold, HoldCalls, HoldResolution, Ledger, LedgerCalls,
-    LedgerReader, LedgerReaderCalls, Limits, Mandate, MandateCalls, OpenHold, Position, Proposal,
-    ProposedLeg, Recalled, SCREEN_GRANT, Screening, Summary, Terms, Trace, Verdict,
+    Acceptance, AccountControls, Balance, Controls, Entry, Freeze, Hold, HoldCalls, HoldResolution, Ledger,
+    LedgerCalls, LedgerReader, LedgerReaderCalls, Limits, Mandate, MandateCalls, OpenHold, Position,
+    Proposal, ProposedLeg, Recalled, SCREEN_GRANT, Screening, Summary, Terms, Trace, Verdict,
 };
 pub use party::{Awaited, Notes, Party, Recovery};
 pub use scope::Accounts;

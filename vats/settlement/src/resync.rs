@@ -3,6 +3,8 @@
 //! Each has a *gap*: the tries after the last that it had when it was restored. It also lacks the ends of those that it had
 //! open. A ledger gives an escrow those in its *report*, and an escrow gives a ledger them in its *book*.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatkeep_sdk::prelude::*;
 
@@ -114,17 +116,40 @@ pub struct Dated {
     pub at: Time,
     /// When the lines beside the escrow were written, by its clock, if a book has said so. They may have waited for that book.
     pub beside: Option<Time>,
+    /// It is the time that the ledger gave its lines, and no guess. It is packed apart, since version 0.7 lacks it.
+    #[serde(skip)]
+    pub is_exact: bool,
 }
 
 impl From<Time> for Dated {
     fn from(at: Time) -> Self {
-        Self { at, beside: None }
+        Self { at, beside: None, is_exact: true }
     }
 }
 
-pub fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<(Vec<T>, Dates)> {
+/// After the dates come the numbers of those that are guesses, where version 0.7 neither wrote nor read anything.
+pub fn pack_page<T: Serialize>(entries: &[T], dates: &Dates) -> Bytes {
+    let guesses = dates.iter().filter(|(_, it)| !it.is_exact).map(|(number, _)| *number);
+    crate::packing::pack(&(entries, dates, Vec::from_iter(guesses)))
+}
+
+/// An escrow of version 0.7 does not say which of its dates it has guessed.
+pub fn read_book(page: &[u8]) -> Result<(Vec<Booked>, Dates)> {
+    read_page(page, false)
+}
+
+pub fn read_report(page: &[u8]) -> Result<(Vec<Reported>, Dates)> {
+    read_page(page, true)
+}
+
+fn read_page<T: DeserializeOwned>(page: &[u8], is_exact_if_unsaid: bool) -> Result<(Vec<T>, Dates)> {
     let (entries, rest) = take(page)?;
-    Ok((entries, if rest.is_empty() { Dates::new() } else { take(rest)?.0 }))
+    let (mut dates, rest) = if rest.is_empty() { (Dates::new(), rest) } else { take(rest)? };
+    let guesses: Option<BTreeSet<u64>> = if rest.is_empty() { None } else { Some(take(rest)?.0) };
+    for (number, dated) in &mut dates {
+        dated.is_exact = guesses.as_ref().map_or(is_exact_if_unsaid, |it| !it.contains(number));
+    }
+    Ok((entries, dates))
 }
 
 fn take<T: DeserializeOwned>(page: &[u8]) -> Result<(T, &[u8])> {

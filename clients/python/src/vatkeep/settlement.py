@@ -80,13 +80,17 @@ class _Entry(TypedDict):
     at: int | None
     account: int
     amount: int
-    balance: int
+    balance: int | None
     id: str | None
 
 
 class Entry(_Entry, total=False):
-    """One line of a statement. An opening balance has no `id`."""
+    """One line of a statement. An opening balance has no `id`.
 
+    A line that a recovery wrote has no `balance`. If its time is a guess, `between` has the earliest and the latest.
+    """
+
+    between: list[int]
     payer: Party
     payee: Party
     reference: str
@@ -218,11 +222,17 @@ class Limits(TypedDict, total=False):
     day_starts_ms: int
 
 
-class Controls(TypedDict):
+class _Controls(TypedDict):
     frozen: Freeze | None
     closed: bool
     limits: Limits
     paid_today: int
+
+
+class Controls(_Controls, total=False):
+    """`doubtful` is the part of `paid_today` that a restore gave back, and that may have been paid earlier."""
+
+    doubtful: int
 
 
 class _Screening(TypedDict):

@@ -5,23 +5,10 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 
-#[derive(serde::Deserialize)]
-pub struct Source {
-    address: String,
-    upgraded: Option<u64>,
-}
-
-/// Also tells one vat's rows from another's, unless version 0.6 may have shown the row, which must then keep its key.
-/// A restore keeps when a settlement was submitted, but not when its outcome was listed.
-pub fn event_at(source: Option<&Source>, mut row: Value) -> Value {
-    let time = row.get("submitted").unwrap_or(&row["at"]).as_u64().unwrap_or(0);
-    match source.filter(|it| it.upgraded < Some(time)) {
-        Some(source) => json!([source.address, event(&row)]),
-        None => {
-            row["escrow_address"].take();
-            event(&row)
-        }
-    }
+/// As version 0.6 told events apart, which is not by their vats.
+pub fn event_of_0_6(mut row: Value) -> Value {
+    row["escrow_address"].take();
+    event(&row)
 }
 
 /// Equal for two rows of one vat just if they tell of one event.

@@ -4,6 +4,7 @@ mod amount;
 mod cells;
 mod events;
 pub mod example;
+mod keys;
 mod payroll;
 mod sheet;
 mod statement;

@@ -5,7 +5,10 @@ use std::io::Write;
 use anyhow::Result;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use vatkeep_abi::Time;
-use vatkeep_client::payments::{Bank, Period};
+use vatkeep_client::{
+    payments::{Bank, Period},
+    settlement::Entry,
+};
 
 use super::{amount::Notation, insist};
 use crate::call::Target;
@@ -63,6 +66,14 @@ fn as_number(text: String) -> String {
     if text.matches(|it: char| it.is_ascii_digit()).count() > MOST_DIGITS { as_text(&text) } else { text }
 }
 
+/// A time that a restore has lost is shown as the span in which it lies.
+fn show_time(line: &Entry) -> String {
+    match line.between {
+        Some((since, until)) => format!("{} to {}", time(Time(since)), time(Time(until))),
+        None => line.at.map(|at| time(Time(at))).unwrap_or_default(),
+    }
+}
+
 impl Statement {
     pub async fn run(self, global: &Global) -> Result<()> {
         let (client, target, _) = self.bank.open(global, None).await?;
@@ -102,9 +113,9 @@ impl Statement {
                 let other = if line.amount < 0 { &line.payee } else { &line.payer }.as_ref();
                 sheet.write_record([
                     line.number.to_string(),
-                    line.at.map(|at| time(Time(at))).unwrap_or_default(),
+                    show_time(line),
                     as_number(money.show(line.amount.into())),
-                    as_number(money.show(line.balance.into())),
+                    line.balance.map(|it| as_number(money.show(it.into()))).unwrap_or_default(),
                     money.currency().to_owned(),
                     line.id.as_deref().map(as_text).unwrap_or_default(),
                     other.map(|it| as_text(&it.ledger)).unwrap_or_default(),
@@ -123,6 +134,14 @@ impl Statement {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_that_is_a_guess_is_shown_as_its_span() {
+        let line =
+            r#"{"number": 2, "at": 5000, "between": [0, 9000], "account": 1, "amount": 5, "balance": null}"#;
+        let shown = show_time(&serde_json::from_str(line).unwrap());
+        assert_eq!(shown, format!("{} to {}", time(Time(0)), time(Time(9000))));
+    }
 
     #[test]
     fn text_stays_text_in_a_spreadsheet() {

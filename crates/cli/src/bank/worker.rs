@@ -18,7 +18,7 @@ use vatkeep_node::files;
 
 use super::{
     Refusal,
-    events::{Source, event_at},
+    keys::{Changeover, Event, Source, event_of},
     pause,
 };
 use crate::call::Target;
@@ -48,6 +48,9 @@ pub enum WorkerVerb {
         /// Keeps how far it has come. Without the file, it begins at the oldest row
         #[arg(long, value_name = "FILE")]
         cursor: PathBuf,
+        /// Where a restore has left a row's key in doubt, post it with an `other_key` too, and do not stop
+        #[arg(long)]
+        both_keys: bool,
     },
     /// Post each question of a `questions` vat's worker, and answer it with the response's body
     Questions(Route),
@@ -79,6 +82,7 @@ struct Page {
     next: Option<String>,
     /// A bank says this where a ledger or an escrow refuses the cursor.
     last_shared: Option<u64>,
+    last_shared_at: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -99,7 +103,9 @@ impl WorkerVerb {
         let stop = crate::shutdown()?;
         let work = async {
             match self {
-                Self::Webhooks { route, cursor } => route.open(global).await?.deliver(&cursor).await,
+                Self::Webhooks { route, cursor, both_keys } => {
+                    route.open(global).await?.deliver(&cursor, both_keys).await
+                }
                 Self::Questions(route) => route.open(global).await?.answer_all().await,
             }
         };
@@ -126,9 +132,43 @@ fn digest(text: &str) -> String {
     blake3::hash(text.as_bytes()).to_hex()[..32].to_owned()
 }
 
+/// Returns how many of the rows may be posted.
+fn give_keys(
+    rows: &mut [Row],
+    source: Option<&Source>,
+    changeover: Option<Changeover>,
+    both_keys: bool,
+) -> usize {
+    for (place, row) in rows.iter_mut().enumerate() {
+        let key = |event: Value| digest(&event.to_string()).into();
+        match event_of(&row.clone().into(), source, changeover) {
+            Event::Known(event) => row.extend([("key".into(), key(event))]),
+            Event::InDoubt { .. } if !both_keys => return place,
+            Event::InDoubt { new, old } => {
+                row.extend([("key".into(), key(new)), ("other_key".into(), key(old))])
+            }
+        }
+    }
+    rows.len()
+}
+
 async fn complain(failures: u32, error: anyhow::Error) {
     eprintln!("{}; trying again", printable(&format!("{error:#}")));
     pause(failures).await;
+}
+
+fn keep_changeover(
+    path: &Path,
+    review: impl FnOnce(Option<Changeover>) -> Option<Changeover>,
+) -> Result<Option<Changeover>> {
+    let text = files::exists(path)?.then(|| files::read_text(path)).transpose()?;
+    let kept = text.map(|text| serde_json::from_str(&text)).transpose();
+    let kept = kept.with_context(|| format!("cannot read {}", path.display()))?;
+    let reviewed = review(kept);
+    if reviewed != kept {
+        files::write_file(path, &serde_json::to_vec(&reviewed)?, 0o600)?;
+    }
+    Ok(reviewed)
 }
 
 impl Route {
@@ -225,20 +265,15 @@ impl Worker {
         }
     }
 
-    async fn give_keys(&self, rows: &mut [Row]) -> Result<()> {
-        let source: Option<Source> = match self.read("source", &()).await {
-            Err(error) if error.code == Code::NoSuchMethod => None,
-            source => source?,
-        };
-        for row in rows {
-            let event = event_at(source.as_ref(), row.clone().into());
-            row.insert("key".into(), digest(&event.to_string()).into());
+    async fn source(&self) -> Result<Option<Source>, Error> {
+        match self.read("source", &()).await {
+            Err(error) if error.code == Code::NoSuchMethod => Ok(None),
+            source => source,
         }
-        Ok(())
     }
 
     /// The cursor is saved only after its rows have been taken.
-    async fn deliver(&self, path: &Path) -> Result<()> {
+    async fn deliver(&self, path: &Path, both_keys: bool) -> Result<()> {
         let _alone = files::lock(&path.with_added_extension("lock"), |file| Ok(file.try_lock()?))
             .with_context(|| format!("another worker may be using {}", path.display()))?;
         let mut cursor =
@@ -246,13 +281,25 @@ impl Worker {
         loop {
             let restored = |last_shared: u64| json!({ "type": "restored", "data": { "last_shared": last_shared, "lost": cursor } });
             let next = match self.read::<Page>("follow", &(&cursor,)).await {
-                Ok(Page { mut rows, next, last_shared }) => {
+                Ok(Page { mut rows, next, last_shared, last_shared_at }) => {
                     if let Some(last_shared) = last_shared {
                         self.post_until_taken(&restored(last_shared)).await;
                     }
-                    if !rows.is_empty() {
-                        self.give_keys(&mut rows).await?;
-                        self.post_rows(&rows).await;
+                    if !rows.is_empty() || last_shared.is_some() {
+                        let source = self.source().await?;
+                        let review = |kept| {
+                            Changeover::review(kept, source.as_ref(), cursor.is_some(), last_shared_at)
+                        };
+                        let changeover = keep_changeover(&path.with_added_extension("keys"), review)?;
+                        let known = give_keys(&mut rows, source.as_ref(), changeover, both_keys);
+                        self.post_rows(&rows[..known]).await;
+                        if let Some(row) = rows.get(known) {
+                            bail!(
+                                "after a restore, row {} may have been posted under the key that version 0.6 gave it, or under \
+                                 today's; have the receiver also ignore a row whose `other_key` it has had, and add --both-keys",
+                                row["number"]
+                            );
+                        }
                     }
                     // A recovering vat of version 0.6 gives none to a follower that has none.
                     if next.is_none() && rows.is_empty() {

@@ -77,6 +77,17 @@ async fn ledger(at: &At, name: &str, accounts: u64) {
     at.ok(format_args!("call {name} open_accounts 1 {accounts} 1000")).await;
 }
 
+async fn deploy_0_6(at: &At, vat: &str, fixture: &str, args: &str) {
+    let mut module =
+        std::fs::read(format!("{}/../../vats/{fixture}.wasm", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    // A kernel knows it by the paths in its panics, and would not run it.
+    while let Some(place) = module.windows(9).position(|it| it == b"examples/") {
+        module[place] = b'E';
+    }
+    at.put("old.wasm", module);
+    at.ok(format_args!("vat deploy {vat} old.wasm {args}")).await;
+}
+
 #[tokio::test]
 async fn no_two_events_share_a_key_whatever_their_escrows_call_their_ledgers() {
     let mut shop = Workshop::new();
@@ -112,17 +123,10 @@ async fn rows_of_0_6_keep_their_keys_through_an_upgrade_and_later_ones_name_thei
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;
     let _kernel = shop.run(&at).await;
-    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vats/settlement/tests/0.6.0");
     let vats =
         [("north", "ledger"), ("east", "ledger"), ("north-escrow", "escrow"), ("east-escrow", "escrow")];
     for (vat, kind) in vats {
-        let mut module = std::fs::read(format!("{old}/{kind}.wasm")).unwrap();
-        // A kernel knows it by the paths in its panics, and would not run it.
-        while let Some(place) = module.windows(9).position(|it| it == b"examples/") {
-            module[place] = b'E';
-        }
-        at.put("old.wasm", module);
-        at.ok(format_args!("vat deploy {vat} old.wasm")).await;
+        deploy_0_6(&at, vat, &format!("settlement/tests/0.6.0/{kind}"), "").await;
     }
     let mut tellers = Vec::new();
     for bank in ["north", "east"] {
@@ -153,6 +157,84 @@ async fn rows_of_0_6_keep_their_keys_through_an_upgrade_and_later_ones_name_thei
     let (later, again): (Vec<_>, Vec<_>) = keys_after("later").await.into_iter().partition(|it| it.0);
     assert_eq!(again, before);
     assert_eq!(BTreeSet::from_iter(later).len(), 6);
+}
+
+#[tokio::test]
+async fn a_row_keeps_the_key_that_a_worker_of_0_6_gave_it_after_its_vats_upgrade() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    deploy_0_6(&at, "ledger", "settlement/tests/0.6.0/ledger", "").await;
+    at.ok("call ledger open_accounts 1 1 1000").await;
+    let cursor = at.call("ledger statement").await["next"].take();
+    at.ok("vat upgrade ledger example:ledger").await;
+    at.ok("call ledger open_accounts 2 1 1000").await;
+    // What that worker leaves if it is stopped before the receiver's answer to the second row.
+    std::fs::write(shop.dir.path().join("ledger.cursor"), cursor.as_str().unwrap()).unwrap();
+    let key_of_0_6 = |account: u64| {
+        let event = json!(["line", [null, null, account, 1000, null, null]]);
+        blake3::hash(event.to_string().as_bytes()).to_hex()[..32].to_owned()
+    };
+
+    let (mut command, receiver) = worker(&shop, &at, "ledger", "http").await;
+    let first = start(&shop, &mut command);
+    assert_eq!(Post::next(&receiver).await.answer(204, "").await["data"][0]["key"], key_of_0_6(2));
+    at.ok("call ledger open_accounts 3 1 1000").await;
+    let later = Post::next(&receiver).await;
+    assert_ne!(later.body["data"][0]["key"], key_of_0_6(3));
+    drop(first);
+    let _second = start(&shop, &mut command);
+    assert_eq!(Post::next(&receiver).await.body, later.body);
+}
+
+#[tokio::test]
+async fn a_worker_stops_at_a_notice_whose_key_a_restore_has_left_in_doubt() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    let ledger = at.ok("vat deploy ledger example:ledger").await;
+    at.ok("call ledger open_accounts 1 1 1000").await;
+    deploy_0_6(&at, "bank", "payments/tests/0.6.0/bank", &format!("'{}'", json!({ "$ref": ledger.trim() })))
+        .await;
+    let (mut command, receiver) = worker(&shop, &at, "bank", "http").await;
+    let first = start(&shop, &mut command);
+    // With no hub, each is refused.
+    let queue = async |id: &str| {
+        let (to, queue) =
+            (json!({ "ledger": "south", "account": 1 }), json!({ "deadline": 1_600_000_000_000_u64 }));
+        let order = json!({ "id": id, "account": 1, "to": to, "amount": 1, "queue": queue });
+        at.ok(format_args!("call bank pay '{order}'")).await;
+    };
+    queue("kept").await;
+    Post::next(&receiver).await.answer(204, "").await;
+    at.ok("backup bank.backup").await;
+    queue("lost").await;
+    let lost = Post::next(&receiver).await.answer(204, "").await["data"][0].take();
+    queue("last").await;
+    let _unanswered = Post::next(&receiver).await;
+    drop(first);
+
+    at.ok("stop").await;
+    at.ok("restore bank.backup --yes").await;
+    let _kernel = shop.run(&at).await;
+    at.ok("vat upgrade bank example:bank").await;
+    at.ok(r#"call ledger open_without '"directory"'"#).await;
+    queue("lost").await;
+    let mut stopping = tokio::process::Command::from(command);
+    let restored = async { Post::next(&receiver).await.answer(204, "").await };
+    let (stopped, told) =
+        tokio::join!(tokio::time::timeout(PATIENCE, stopping.kill_on_drop(true).output()), restored);
+    let said = String::from_utf8(stopped.unwrap().unwrap().stderr).unwrap();
+    assert!(told["type"] == "restored" && said.contains("--both-keys"), "{told} {said}");
+
+    let _second = start(&shop, stopping.as_std_mut().arg("--both-keys"));
+    let row = loop {
+        let mut told = Post::next(&receiver).await.answer(204, "").await;
+        if told["type"] == "rows" {
+            break told["data"][0].take();
+        }
+    };
+    assert_eq!(row["other_key"], lost["key"]);
 }
 
 #[tokio::test]

@@ -178,7 +178,13 @@ impl<'a> Ledger<'a> {
         let (least, most) = self.lengths(span).into_inner();
         let is_its = |line: &&Entry| line.account == account;
         let later = self.lines.iter().take(most).skip(least).filter(is_its);
-        self.lines[..least].iter().rfind(is_its).into_iter().chain(later).map(|line| line.balance).collect()
+        self.lines[..least]
+            .iter()
+            .rfind(is_its)
+            .into_iter()
+            .chain(later)
+            .filter_map(|line| line.balance)
+            .collect()
     }
 
     /// The most that the account can have had held, and incoming, in the span.
@@ -193,7 +199,7 @@ impl<'a> Ledger<'a> {
         for (place, line) in self.lines.iter().enumerate() {
             let (balance, example) = (balances.entry(line.account).or_default(), || format!("{line:?}"));
             *balance += line.amount;
-            let adds_up = line.balance == *balance && *balance >= 0;
+            let adds_up = line.balance == Some(*balance) && *balance >= 0;
             verdict.require(Money, "each line has its balance, and none is overdrawn", adds_up, example);
             let is_in_turn = self.asked_ms[place] <= self.known_ms[place];
             verdict.require(Money, "lines are in the order of real time", is_in_turn, example);

@@ -180,7 +180,9 @@ pub const ANY_RECORD: &[Doctoring] = &[
         let opening = json!({"entries": ACCOUNTS, "total": ACCOUNTS as i64 * OPENING_BALANCE});
         show(it, Form::Summary, |_| Answer::Result(opening.clone()))
     }),
-    ("each line has its balance, and none is overdrawn", |it| it.lives[0].statement[0].balance += 1),
+    ("each line has its balance, and none is overdrawn", |it| {
+        *it.lives[0].statement[0].balance.get_or_insert(0) += 1
+    }),
     ("lines are in the order of real time", |it| it.lives[0].statement[ACCOUNTS as usize..].reverse()),
     ("no settlement times out early", |it| refund_all(it, |_| "timed out".into())),
     ("no settlement times out early", |it| {

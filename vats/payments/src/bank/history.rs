@@ -1,9 +1,13 @@
 //! A copy of the ledger's statement, by account and time. It outlasts the ledger's own pruning.
 
+mod balances;
+mod misfiled;
+
+pub(super) use balances::balance_at;
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, funds, parse_cursor};
-use crate::{Page, SLICE_ROWS, companion::catch_up, digest, messages::Side, refusal};
+use super::parse_cursor;
+use crate::{Page, SLICE_ROWS, digest, messages::Side, refusal};
 
 /// Of one settlement.
 const MOST_LEGS: usize = 1000;
@@ -17,7 +21,8 @@ pub struct Line {
     pub at: Option<Time>,
     pub account: u64,
     pub amount: i64,
-    pub balance: i64,
+    /// `None` for a line of a recovery, which may be out of its order.
+    pub balance: Option<i64>,
     /// `None` for an opening balance.
     pub id: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -26,6 +31,9 @@ pub struct Line {
     pub payee: Option<Side>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// If a restore lost its time, so that `at` is a guess: the earliest and the latest that it can have had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub between: Option<(Time, Time)>,
 }
 
 /// A line as the ledger gives it.
@@ -36,20 +44,23 @@ pub(crate) struct Entry {
     at: Option<Time>,
     account: u64,
     amount: i64,
-    balance: i64,
+    balance: Option<i64>,
     id: Option<String>,
     pub(super) legs: Option<u32>,
     escrow: Option<String>,
     payer: Option<Side>,
     payee: Option<Side>,
     reference: Option<String>,
+    between: Option<(Time, Time)>,
 }
 
 impl Entry {
     /// The line, and the escrow whose names for ledgers it has.
     pub(super) fn split(&self) -> (Line, Option<&String>) {
-        let Self { number, at, account, amount, balance, id, payer, payee, reference, .. } = self.clone();
-        (Line { number, at, account, amount, balance, id, payer, payee, reference }, self.escrow.as_ref())
+        let Self { number, at, account, amount, balance, id, payer, payee, reference, between, .. } =
+            self.clone();
+        let line = Line { number, at, account, amount, balance, id, payer, payee, reference, between };
+        (line, self.escrow.as_ref())
     }
 }
 
@@ -97,7 +108,7 @@ impl<'a> Kind<'a> {
     }
 }
 
-/// An account's lines from the number `first` to just before `end`, whose times never fall.
+/// An account's lines from the number `first` to just before `end`, whose times never fall. Either all have a balance, or none.
 #[record(compact)]
 #[derive(Clone, Copy)]
 struct Run {
@@ -139,10 +150,13 @@ pub struct History {
     /// By ID, account, [kind](Kind::digest) and number.
     #[map(name = "by_kind")]
     by_kind: Map<((String, u64), u64, u64), Time>,
-    /// The number and the balance of each account's last line that has an earlier time than one before it.
-    #[map(name = "last_fall")]
-    last_fall: Map<u64, (u64, i64)>,
-    /// By account and end, for each account whose times have fallen.
+    /// By account and number, the lines that have no balance.
+    #[map(name = "recovered")]
+    recovered: Map<(u64, u64), balances::Recovered>,
+    /// How far each account's lines from version 0.6 have been put under their own times.
+    #[map(name = "refiled")]
+    refiled: Map<u64, misfiled::Refiled>,
+    /// By account and end, for each account that has more than one.
     #[map(name = "runs")]
     runs: Map<(u64, u64), Run>,
     /// A random mark for each history that has added lines, by its first number.
@@ -171,17 +185,11 @@ impl History {
         escrow.filter(|_| line.amount > 0).inspect(|escrow| self.escrows.insert(&line.number, escrow));
         let at = line.at.unwrap_or(self.latest);
         self.latest = self.latest.max(at);
-        let mut open = self.runs.get(&(line.account, OPEN));
-        if at < self.latest && self.lines_from(line.account, Time(at.0 + 1), 0).next().is_some() {
-            self.last_fall.insert(&line.account, &(line.number, line.balance));
-            open.get_or_insert(Run { latest: self.latest, ..Run::ONLY });
-        }
-        if let Some(mut run) = open {
-            if at < run.latest {
-                self.runs.insert(&(line.account, line.number), &Run { end: line.number, ..run });
-                (run.first, run.earliest) = (line.number, at);
-            }
-            self.runs.insert(&(line.account, OPEN), &Run { latest: at, ..run });
+        self.extend_run(line, at);
+        if line.balance.is_none() {
+            let (since, until) = line.between.unwrap_or((at, at));
+            let recovered = balances::Recovered { amount: line.amount, since, until };
+            self.recovered.insert(&(line.account, line.number), &recovered);
         }
         if std::mem::take(&mut self.is_after_gap) {
             self.whole_since = Some(Time(at.0 + 1));
@@ -191,6 +199,26 @@ impl History {
         if let Some(id) = line.id.clone().filter(|_| line.amount != 0) {
             self.by_kind.insert(&((id, line.account), Kind::of(line).digest(), line.number), &at);
         }
+    }
+
+    fn extend_run(&mut self, line: &Line, at: Time) {
+        let (account, is_recovered) = (line.account, line.balance.is_none());
+        let has_fallen = || at < self.latest && self.lines_from(account, Time(at.0 + 1), 0).next().is_some();
+        let mut run = match self.runs.get(&(account, OPEN)) {
+            Some(run) => run,
+            None if is_recovered || has_fallen() => Run { latest: self.latest, ..Run::ONLY },
+            None => return,
+        };
+        if at < run.latest || is_recovered != self.is_recovered(account, run) {
+            self.runs.insert(&(account, line.number), &Run { end: line.number, ..run });
+            (run.first, run.earliest) = (line.number, at);
+        }
+        self.runs.insert(&(account, OPEN), &Run { latest: at, ..run });
+    }
+
+    fn is_recovered(&self, account: u64, run: Run) -> bool {
+        let next = self.recovered.iter_from(&(account, run.first)).next();
+        next.is_some_and(|((its, number), _)| its == account && number < run.end)
     }
 
     pub(super) fn note_gap(&mut self) {
@@ -321,7 +349,8 @@ impl History {
                 self.by_kind.remove(&((id.clone(), account), Kind::of(&line).digest(), number));
                 self.by_id.remove(&(id, account, number));
             }
-            self.whole_since = self.whole_since.max(Some(Time(time.0 + 1)));
+            let latest = self.recovered.remove(&(account, number)).map_or(time, |it| it.until);
+            self.whole_since = self.whole_since.max(Some(Time(latest.0 + 1)));
         }
         old.is_empty()
     }
@@ -334,6 +363,7 @@ pub(super) async fn statement(
     after: Option<&str>,
     limit: Option<usize>,
 ) -> Result<Statement> {
+    misfiled::refile(history, account).await;
     let mut next = Some(history.read(|it| it.place_of(account, period, after))?);
     let state = || (incarnation(), history.read(|it| it.whole_since));
     let (mut lines, wanted, began) = (Vec::new(), crate::page_rows(limit) + 1, state());
@@ -351,36 +381,4 @@ pub(super) async fn statement(
     let Page { rows, next, more } = Page::of(lines.into_iter(), limit);
     let next = next.map(|(time, number)| history.read(|it| it.cursor(time, number)));
     Ok(Statement { rows, next, more, whole_since: began.1 })
-}
-
-/// A map is read only forwards, so this goes back from the next line. With none, the balance has not changed since.
-pub(super) async fn balance_at(bank: Ref<Bank>, account: u64, time: Time) -> Result<i64> {
-    catch_up(bank).await?;
-    let present = funds(bank, account).await?.balance;
-    catch_up(bank).await?;
-    let (history, after) = (bank.read(|bank| bank.history), Time(time.0.saturating_add(1)));
-    let (next, fall) = history.read(|history| {
-        history
-            .check_kept(after)
-            .map(|()| (history.lines_from(account, after, 0).next(), history.last_fall.get(&account)))
-    })?;
-    let Some((_, next)) = next else { return Ok(present) };
-    let Some((last, mut balance)) = fall.filter(|(last, _)| next.number <= *last) else {
-        return Ok(next.balance - next.amount);
-    };
-    // Up to the last fall of the clock, a line's balance may count later times, so it takes back each of those.
-    let mut place = (after, 0);
-    loop {
-        let (sum, end) = history.read(|history| {
-            let lines =
-                history.lines_from(account, place.0, place.1).take_while(|(_, line)| line.number <= last);
-            let add = |(sum, _): (i64, _), (time, line): (Time, Line)| {
-                (sum.wrapping_add(line.amount), Some((time, line.number + 1)))
-            };
-            history.check_kept(after).map(|()| lines.take(READ_AT_ONCE).fold((0, None), add))
-        })?;
-        let Some(end) = end else { return Ok(balance) };
-        (balance, place) = (balance.wrapping_sub(sum), end);
-        sleep(Duration::ZERO).await;
-    }
 }

@@ -266,7 +266,8 @@ fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
 
 impl Vat for Bank {
     /// Version 0.6 cannot read a request that has `failed`. Each call that would is taken over.
-    const DESPITE_OPEN_CALLS: &[&str] = &["Bank.maps.sent", "Notices.maps.rows"];
+    const DESPITE_OPEN_CALLS: &[&str] = &["Bank.maps.sent", "History.maps.lines", "Notices.maps.rows"];
+    const DROPPED: &[&str] = &["History.maps.last_fall"];
     const TAKE_OVER: Option<TakeOver> = Some(take_over);
 
     fn start(mut args: Args) -> Result<Ref<Self>> {

@@ -29,6 +29,9 @@ pub struct NoticePage {
     /// If the cursor was past what a restore kept: the number after which rows come anew.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_shared: Option<u64>,
+    /// That row's time, or zero if no row is shared. It is left out if the row has been pruned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_shared_at: Option<Time>,
 }
 
 #[object]
@@ -45,6 +48,9 @@ pub struct Notices {
     /// The time of the last row that version 0.6 wrote, or zero, once a later version has written one.
     #[serde(default, rename = "upgraded")]
     upgraded: Option<Time>,
+    /// Version 0.7 had written no row by then.
+    #[serde(default, rename = "has_skipped_0_7")]
+    has_skipped_0_7: bool,
 }
 
 /// As a ledger's reader gives it.
@@ -53,6 +59,10 @@ pub struct Notices {
 pub struct Source {
     pub address: String,
     pub upgraded: Option<Time>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_0_6: Option<Time>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest: Option<Time>,
 }
 
 #[methods]
@@ -78,10 +88,19 @@ impl Notices {
     }
 
     pub(super) fn source(&self) -> Source {
-        Source { address: vatkeep_sdk::address(), upgraded: Some(self.upgraded()).filter(|it| it.0 > 0) }
+        let upgraded = Some(self.upgraded()).filter(|it| it.0 > 0);
+        let left_0_6 = upgraded.filter(|_| self.has_skipped_0_7 || self.upgraded.is_none());
+        let upgraded = left_0_6.map_or(upgraded, |_| Some(Time::NEVER));
+        let latest = left_0_6.map(|_| self.time_of(self.last).unwrap_or_else(now));
+        Source { address: vatkeep_sdk::address(), upgraded, left_0_6, latest }
+    }
+
+    fn time_of(&self, number: u64) -> Option<Time> {
+        if number == 0 { Some(Time(0)) } else { self.rows.get(&number).map(|row| row.at) }
     }
 
     pub(super) fn add(&mut self, payment: Option<&Payment>, request: Option<&RequestStatus>) {
+        self.has_skipped_0_7 |= self.upgraded.is_none();
         self.upgraded = Some(self.upgraded());
         self.last += 1;
         let notice =
@@ -143,6 +162,7 @@ pub(super) async fn follow(
         let Page { rows, next, more } = Page::of(notices.rows.iter_after(Some(&start)), limit);
         NoticePage {
             last_shared: is_lost.then_some(start),
+            last_shared_at: is_lost.then(|| notices.time_of(start)).flatten(),
             rows,
             next: Some(format!("{}-{}.{}", notices.history(), next.unwrap_or(notices.last), signature())),
             more,

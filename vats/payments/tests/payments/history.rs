@@ -3,7 +3,7 @@
 use crate::*;
 
 #[test]
-fn each_line_counts_at_its_own_time_whatever_the_clock_said_before() {
+fn a_past_balance_is_that_after_the_last_line_up_to_then_whatever_the_clock_said_before() {
     let world = World::new();
     let scheme = Scheme::new(&world);
     let hours = [0, 700, 0, 0, -700, 0, 3, 0, 0, 0, 0, 800];
@@ -17,7 +17,7 @@ fn each_line_counts_at_its_own_time_whatever_the_clock_said_before() {
     assert_eq!(lines.len(), hours.len() + 1);
     for time in lines.iter().flat_map(|it| [Time(it.at.unwrap().0 - 1), it.at.unwrap()]) {
         let until = Vec::from_iter(lines.iter().filter(|it| it.at <= Some(time)).cloned());
-        assert_eq!(bank.balance_at(1, time).wait(), Ok(until.iter().map(|it| it.amount).sum()));
+        assert_eq!(bank.balance_at(1, time).wait(), Ok(until.last().map_or(0, |it| it.balance.unwrap())));
         let period = Period { since: None, before: Some(Time(time.0 + 1)) };
         assert_eq!(bank.statement(1, Some(period), None, None).wait().unwrap().rows, until);
     }
@@ -41,7 +41,7 @@ fn every_period_of_a_statement_is_in_the_ledgers_order_and_its_cursor_skips_noth
         read_on(None, &mut cursor, &mut lines);
     }
     assert!(!read_on(None, &mut cursor, &mut lines));
-    assert!(lines.iter().map(|it| OPENING - it.balance).eq(0..14), "{lines:?}");
+    assert!(lines.iter().map(|it| OPENING - it.balance.unwrap()).eq(0..14), "{lines:?}");
     let times = || lines.iter().map(|it| it.at);
     for (since, before) in times().flat_map(|since| times().map(move |before| (since, before))) {
         let (mut after, mut some) = (None, vec![]);
@@ -52,7 +52,9 @@ fn every_period_of_a_statement_is_in_the_ledgers_order_and_its_cursor_skips_noth
 
 #[test]
 fn a_restore_changes_neither_yesterdays_balance_nor_todays_limit() {
-    for lost in [NORTH, NORTH | HUB] {
+    // Only the bank and the hub had the line's time.
+    let unknown = (NORTH | HUB, Err("error: time_unknown".into()), "later: busy");
+    for (lost, yesterday, today) in [(NORTH, Ok(700), "committed"), unknown] {
         let world = World::new();
         let scheme = Scheme::new(&world);
         let (bank, ledger, backups) = (scheme.banks[0], scheme.ledgers[0], scheme.back_up(lost));
@@ -64,8 +66,8 @@ fn a_restore_changes_neither_yesterdays_balance_nor_todays_limit() {
         let evening = world.now() + HOUR;
         world.advance(24 * HOUR);
         scheme.restore(&backups);
-        assert_eq!(bank.balance_at(9, evening).wait(), Ok(700));
-        assert_eq!(pay("tuesday"), "committed");
+        assert_eq!(bank.balance_at(9, evening).wait().map_err(code), yesterday);
+        assert_eq!(pay("tuesday"), today);
     }
 }
 
@@ -116,4 +118,86 @@ fn a_statements_cursor_skips_no_line_if_a_restore_reorders_those_around_its_own(
         }
     }
     assert!(refused > 0);
+}
+
+#[test]
+fn a_slow_clock_changes_no_balance_that_has_been_given() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, kernel) = (scheme.banks[0], scheme.kernels[0]);
+    world.advance(2 * HOUR);
+    let noon = world.now();
+    assert_eq!(bank.balance_at(1, noon).wait(), Ok(OPENING));
+    world.advance(HOUR / 2);
+    world.skew_clock(kernel, -(HOUR.as_millis() as i64));
+    scheme.pay(0, "slow", "bo@south", 1);
+    assert_eq!(bank.balance_at(1, noon).wait(), Ok(OPENING));
+    assert_eq!(bank.balance_at(1, world.now()).wait().map_err(code), Err("later: busy".into()));
+    assert_eq!(bank.balance_at(1, world.now() + HOUR).wait(), Ok(OPENING - 1));
+
+    world.skew_clock(kernel, -5000);
+    let later = world.now();
+    assert_eq!(bank.balance_at(1, later).wait(), Ok(OPENING - 1));
+    scheme.pay(0, "a little slow", "bo@south", 1);
+    assert_eq!(bank.balance_at(1, later).wait(), Ok(OPENING - 1));
+}
+
+#[test]
+fn a_restore_shows_no_balance_that_an_account_never_had() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    let first = scheme.centre;
+    scheme.move_to_a_spare_hub();
+    let (bank, centres, mut given) = (scheme.banks[0], [first, scheme.centre], Vec::new());
+    scheme.ledgers[0].open_accounts(8, 2, 0, None).wait().unwrap();
+    let backups = scheme.back_up(NORTH);
+    let mut settle = |centre: usize, account: u64, amount: i64| {
+        let Centre { escrow, tellers, .. } = centres[centre];
+        let legs = vec![Leg::new(tellers[0], account, amount), Leg::new(tellers[1], 1, -amount)];
+        assert!(escrow.settle(Settlement::new(given.len().to_string(), legs)).wait().unwrap().applied);
+        let time = world.now();
+        given.push((account, time, bank.balance_at(account, time).wait().unwrap()));
+        world.advance(A_WHILE);
+    };
+    // Whichever book comes first, it has a debit whose funds are in the other.
+    for (centre, account, amount) in [(0, 8, 500), (1, 8, -500), (1, 9, 400), (0, 9, -400), (0, 8, 7)] {
+        settle(centre, account, amount);
+    }
+    scheme.restore(&backups);
+    settle(1, 9, 30);
+
+    let balances = |account| {
+        let lines = bank.statement(account, None, None, None).wait().unwrap().rows;
+        Vec::from_iter(lines.iter().map(|it| it.balance))
+    };
+    assert_eq!(balances(8), [Some(0), None, None, None]);
+    assert_eq!(balances(9), [Some(0), None, None, Some(30)]);
+    assert_eq!(Vec::from_iter(given.iter().map(|it| it.2)), [500, 0, 400, 0, 7, 30]);
+    for (account, time, balance) in given {
+        assert_eq!(bank.balance_at(account, time).wait(), Ok(balance));
+    }
+}
+
+#[test]
+fn a_balance_is_refused_for_the_span_in_which_a_restore_has_lost_a_lines_time() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let bank = scheme.banks[0];
+    let before = world.now();
+    world.advance(A_WHILE);
+    scheme.pay(0, "kept", "bo@south", 1);
+    let backups = scheme.back_up(NORTH);
+    world.skew_clock(scheme.kernels[0], -5000);
+    scheme.pay(0, "lost", "bo@south", 20);
+    world.skew_clock(scheme.kernels[0], 0);
+    world.advance(HOUR);
+    let within = world.now();
+    world.advance(HOUR);
+    scheme.restore(&backups);
+
+    let lines = bank.statement(1, None, None, None).wait().unwrap().rows;
+    assert_eq!(Vec::from_iter(lines.iter().map(|it| it.between.is_some())), [false, false, true]);
+    let at = |account, time| bank.balance_at(account, time).wait().map_err(code);
+    assert_eq!(at(1, within), Err("error: time_unknown".into()));
+    assert_eq!([at(1, before), at(1, world.now()), at(2, within)], [OPENING, OPENING - 21, OPENING].map(Ok));
 }

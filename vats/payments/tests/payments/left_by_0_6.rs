@@ -12,9 +12,10 @@ use vatkeep_vats as built;
 use crate::*;
 
 /// The places that version 0.6 may be unable to read. No call that stays on its code reads them after a wait.
-const UNREAD: [&str; 5] = [
+const UNREAD: [&str; 6] = [
     "Bank.maps.sent.",
     "Courier.v1.task.",
+    "History.maps.lines.",
     "Ledger.maps.statement.",
     "Notices.maps.rows.",
     "Screen.maps.agreements.",
@@ -188,6 +189,35 @@ fn upgrade_without(absent: usize, restored: Option<usize>) -> [Vec<String>; 2] {
             .filter_map(|it| Some(it.split_once("open calls cannot read `")?.1.split_once('`')?.0.to_owned()))
             .collect(),
     ]
+}
+
+#[test]
+fn lines_that_0_6_filed_under_a_fast_clocks_time_count_at_their_own() {
+    let world = sandboxed();
+    let old = Old::new(&world);
+    let (scheme, mut times) = (&old.scheme, Vec::new());
+    let mut pay = |hours: i64| {
+        world.advance(HOUR);
+        world.skew_clock(scheme.kernels[0], hours * HOUR.as_millis() as i64);
+        scheme.pay(0, &times.len().to_string(), "bo@south", 1);
+        world.skew_clock(scheme.kernels[0], 0);
+        world.advance(A_WHILE);
+        times.push(world.now());
+    };
+    [0, 700, 0, 0, 800, 0].into_iter().for_each(&mut pay);
+    old.upgrade();
+    pay(0);
+
+    let bank = scheme.banks[0];
+    let paid = times.iter().map(|time| OPENING - bank.balance_at(1, time).wait().unwrap());
+    assert_eq!(Vec::from_iter(paid), [1, 1, 3, 4, 4, 6, 7]);
+    let ids = |period| {
+        let lines = bank.statement(1, period, None, None).wait().unwrap().rows;
+        String::from_iter(lines.into_iter().filter_map(|it| it.id))
+    };
+    assert_eq!(ids(None), "0123456");
+    assert_eq!(ids(Some(Period { since: Some(times[1]), before: Some(times[5]) })), "235");
+    assert_eq!(fate(bank.payment(1, "3", None).wait().map(Option::unwrap)), "committed");
 }
 
 #[test]

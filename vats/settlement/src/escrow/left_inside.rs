@@ -24,7 +24,7 @@ impl Escrow {
         }
         self.has_witnesses.insert(&SOUGHT, &());
         let (upgraded, horizon) =
-            (self.party().read(Party::source).upgraded, self.retention.horizon(&mut self.clocks));
+            (self.party().read(Party::upgraded), self.retention.horizon(&mut self.clocks));
         if self.witnesses.last_of_0_6 > 0 && upgraded >= Some(horizon) {
             Courier::spawn(self.this(), Task::LogInside(self.feed.last(), 0));
         }

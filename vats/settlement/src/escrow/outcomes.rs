@@ -197,8 +197,9 @@ impl EscrowReader {
     }
 
     pub fn source(&self, this: Ref<Self>) -> Result<crate::Source> {
-        self.escrow
-            .read(|escrow| escrow.check_gift(this).map(|()| escrow.party().read(|party| party.source())))
+        self.escrow.read(|escrow| {
+            escrow.check_gift(this).map(|()| escrow.party().read(|party| party.source(escrow.feed.horizon())))
+        })
     }
 
     pub fn evidence(&self, this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<Evidence>> {

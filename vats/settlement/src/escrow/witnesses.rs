@@ -135,8 +135,8 @@ impl Escrow {
             (self.witnesses.is_unannounced, self.witnesses.last_of_0_6) = (true, self.counts.admitted);
             self.log(&Act::Witnessed);
             let at = self.feed.horizon();
-            self.party().update(|party| party.note_upgraded(at));
-            self.log(&Act::UpgradedAt(at));
+            self.party().update(|party| party.note_skipped(at));
+            self.log(&Act::SkippedAt(at));
             Courier::spawn(self.this(), Task::LogFunded(0));
         }
         self.begin_seeking_inside();

@@ -125,17 +125,16 @@ impl Account {
         self.balance
     }
 
-    /// As `end`, and has its controls count a payment.
+    /// As `end`, and has its controls count a payment if it `counts` for today.
     pub fn end_and_count(
         &mut self,
         number: u64,
         amount: i64,
         decision: Decision,
-        dated: Option<Time>,
+        counts: bool,
         counted_at: &mut CountedAt,
     ) -> i64 {
-        let counts = |it: Controls| dated.is_none_or(|at| at >= it.start_of_day());
-        if decision == Decision::Commit && amount < 0 && self.controls.is_some_and(counts) {
+        if decision == Decision::Commit && amount < 0 && counts && self.controls.is_some() {
             self.controls = Some(self.controls_today(number, counted_at).counting(amount.unsigned_abs()));
             counted_at.insert(&number, &Moment::now());
         }

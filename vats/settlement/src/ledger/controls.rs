@@ -47,6 +47,20 @@ pub struct Controls {
     pub day_ends: Time,
 }
 
+/// An account's [`Controls`], as its operator sees them.
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct AccountControls {
+    pub frozen: Option<Freeze>,
+    pub closed: bool,
+    pub limits: Limits,
+    pub paid_today: u64,
+    /// The part of `paid_today` that a restore gave back, and that may have been paid earlier.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub doubtful: u64,
+    pub day_ends: Time,
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Control {
     Freeze(Option<Freeze>),
@@ -55,7 +69,7 @@ pub(crate) enum Control {
 }
 
 impl Controls {
-    fn end_of_day(&self) -> Time {
+    pub(super) fn end_of_day(&self) -> Time {
         let shift = DAY_MS - u64::from(self.limits.day_starts_ms);
         Time(((now().0 + shift) / DAY_MS + 1) * DAY_MS - shift)
     }
@@ -101,7 +115,7 @@ impl Controls {
     }
 }
 
-pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) -> Result<Controls> {
+pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) -> Result<AccountControls> {
     let controls = this.update(|ledger| -> Result<_> {
         match (control, ledger.balance(account)?) {
             (Control::Close, Balance { balance, held, incoming, .. }) => {
@@ -115,28 +129,43 @@ pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) ->
             (Control::Freeze(_), _) => {}
         }
         if ledger.account(account)?.controls.is_none() {
-            ledger.count_from_now(account)?;
+            ledger.count_from_now(account);
         }
         ledger.log(&Act::Control(account, control));
-        ledger.control(account, control)
+        ledger.control(account, control)?;
+        ledger.show_controls(account)
     })?;
     recorded(this).await.map(|()| controls)
 }
 
 impl Ledger {
-    pub(super) fn control(&mut self, number: u64, control: Control) -> Result<Controls> {
+    pub(super) fn show_controls(&self, account: u64) -> Result<AccountControls> {
+        let Controls { frozen, closed, limits, paid_today, day_ends } =
+            self.account(account)?.controls_today(account, &self.counted_at);
+        let doubtful = self.doubtful_today(account);
+        let paid_today = paid_today.saturating_add(doubtful);
+        Ok(AccountControls { frozen, closed, limits, paid_today, doubtful, day_ends })
+    }
+
+    pub(super) fn control(&mut self, number: u64, control: Control) -> Result<()> {
         let mut account = self.account(number)?;
+        self.note_clock();
         let mut controls = account.controls_today(number, &self.counted_at);
         match control {
             Control::Freeze(frozen) => controls.frozen = frozen,
             Control::Close => controls.closed = true,
             Control::Limit(payment, day, day_starts_ms) => {
+                let moves_day = account.controls.is_some() && controls.limits.day_starts_ms != day_starts_ms;
+                if moves_day && !self.is_whole() {
+                    self.doubt_days(number);
+                }
                 controls.limits = Limits { payment, day, day_starts_ms };
                 controls.day_ends = controls.end_of_day();
+                self.set_doubtful(number, self.doubtful_today(number), &controls);
             }
         }
         account.controls = Some(controls);
         self.accounts.insert(&number, &account);
-        Ok(controls)
+        Ok(())
     }
 }

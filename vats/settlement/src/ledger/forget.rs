@@ -7,6 +7,7 @@ impl Ledger {
     pub(super) fn read_clocks(&mut self) {
         if self.feed.is_another_second() {
             self.retention.read_clocks(&mut self.clocks);
+            self.note_lead();
         }
     }
 

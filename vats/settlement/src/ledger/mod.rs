@@ -5,6 +5,7 @@
 
 mod account;
 mod controls;
+mod dates;
 mod door;
 mod earlier;
 mod forget;
@@ -25,7 +26,7 @@ mod tries;
 use account::Account;
 pub use account::Balance;
 use controls::Control;
-pub use controls::{Controls, Freeze, Limits};
+pub use controls::{AccountControls, Controls, Freeze, Limits};
 use door::{Connection, ConnectionNo};
 pub use door::{Door, DoorCalls, Welcome};
 use earlier::{Caller, LedgerV1, Mark, MarkKey, Marks, Reserved, too_old};
@@ -151,9 +152,19 @@ pub struct Ledger {
     items_floor: Map<u8, Time>,
     #[map(name = "first_controls")]
     first_controls: Map<u64, recount::FirstControl>,
-    /// By try and account, the start of the day for which a payment counted, if its line is dated before that.
-    #[map(name = "counted_later")]
-    counted_later: Map<(ConnectionNo, u64, u64), Time>,
+    /// For each account, the incarnation whose recovery cannot tell its payments' days by their times.
+    #[map(name = "unsure_days")]
+    unsure_days: Map<u64, u64>,
+    #[map(name = "doubtful")]
+    doubtful: Map<u64, recount::Doubtful>,
+    /// One row each: see [`dates`].
+    #[map(name = "floor")]
+    floor: Map<u8, Time>,
+    #[map(name = "gap")]
+    gap: Map<u8, dates::Gap>,
+    /// One row: the most by which the wall clock has been ahead of the steady one.
+    #[map(name = "greatest_lead")]
+    greatest_lead: Map<u8, i64>,
     /// What each [offer](offers) holds, by account and try.
     #[map(name = "offers")]
     offers: Map<(u64, TryName), i64>,
@@ -229,7 +240,7 @@ pub struct Ledger {
     /// While books lack a ledger's report, only their escrow knows which IDs that one may have. With several, it is no one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     only_debtor: Option<EscrowNo>,
-    /// It has ever had a hook, an offer or a late currency. Until then, no try looks for their rows.
+    /// It has ever had a hook, an offer, a late currency or a doubtful payment. Until then, no try looks for their rows.
     #[serde(default, rename = "has_screened", skip_serializing_if = "is_default")]
     has_rare_rows: bool,
     // Open calls of version 0.6 could not read another field, so anything more needs a map.
@@ -281,6 +292,7 @@ impl Vat for Ledger {
         "Ledger.maps.unready",
         "Ledger.maps.reopened_in",
         "Ledger.maps.deployed",
+        "Ledger.maps.counted_later",
     ];
     const TAKE_OVER: Option<TakeOver> = Some(Self::take_over);
 
@@ -354,7 +366,7 @@ impl Ledger {
         let end = first.checked_add(count).ok_or("account numbers must be below 2^64 - 1")?;
         let opened = self.open_range(first..end, balance, unlimited == Some(true), None);
         if opened > 0 {
-            self.log(&Act::OpenAt(first, count, balance, unlimited == Some(true), now()));
+            self.log(&Act::OpenAt(first, count, balance, unlimited == Some(true), self.line_time()));
         }
         Ok(opened)
     }
@@ -382,28 +394,28 @@ impl Ledger {
     }
 
     /// Declines the account's new legs: by default all.
-    pub async fn freeze(this: Ref<Self>, account: u64, what: Option<Freeze>) -> Result<Controls> {
+    pub async fn freeze(this: Ref<Self>, account: u64, what: Option<Freeze>) -> Result<AccountControls> {
         controls::change(this, account, Control::Freeze(what.or(Some(Freeze::All)))).await
     }
 
-    pub async fn unfreeze(this: Ref<Self>, account: u64) -> Result<Controls> {
+    pub async fn unfreeze(this: Ref<Self>, account: u64) -> Result<AccountControls> {
         controls::change(this, account, Control::Freeze(None)).await
     }
 
     /// Closes an empty account for good.
-    pub async fn close_account(this: Ref<Self>, account: u64) -> Result<Controls> {
+    pub async fn close_account(this: Ref<Self>, account: u64) -> Result<AccountControls> {
         controls::change(this, account, Control::Close).await
     }
 
     /// These take the place of all its earlier limits.
-    pub async fn limit_account(this: Ref<Self>, account: u64, limits: Limits) -> Result<Controls> {
+    pub async fn limit_account(this: Ref<Self>, account: u64, limits: Limits) -> Result<AccountControls> {
         controls::change(this, account, Control::Limit(limits.payment, limits.day, limits.day_starts_ms))
             .await
     }
 
-    pub fn controls(&self, account: u64) -> Result<Controls> {
+    pub fn controls(&self, account: u64) -> Result<AccountControls> {
         self.check_has_log()?;
-        Ok(self.account(account)?.controls_today(account, &self.counted_at))
+        self.show_controls(account)
     }
 
     /// Has a hook agree to legs from now on.
@@ -615,6 +627,11 @@ impl Ledger {
         self.list_unended(after)
     }
 
+    /// For that vat. The account's balance now. If `time` has passed, no later line is dated at or before it.
+    pub fn balance_after(&mut self, account: u64, time: Time) -> Result<i64> {
+        self.raise_floor(account, time)
+    }
+
     /// For that vat. Whether the account may be overdrawn.
     pub fn is_unlimited(&self, account: u64) -> bool {
         self.accounts.get(&account).is_some_and(|it| it.unlimited)
@@ -810,6 +827,7 @@ impl Ledger {
     fn enter(&mut self, change: Change) -> u64 {
         self.read_clocks();
         self.counts.total += i128::from(change.amount);
-        self.feed.append(&mut self.statement, |at| Change { at, ..change })
+        let (time, recovered) = (self.line_time(), self.mark_if_closed(&change));
+        self.feed.append_at(time, &mut self.statement, |at| Change { at, recovered, ..change })
     }
 }

@@ -1,60 +1,67 @@
-//! What a recovery needs in order to count an account's payments for the day that they first counted for. A line's time is
-//! not enough, since the clock may have been wrong then.
+//! Counting the payments that a recovery gives back against their accounts' limits for the day.
+//!
+//! One that may or may not have been today's is *doubtful*. It counts, but nothing is refunded on its account.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Act, ConnectionNo, Ledger, TryName, controls::DAY_MS};
-use crate::party::Role;
-
-const SEARCHED_CONNECTIONS: usize = 500;
-const MOST_CONNECTIONS: usize = 16;
+use super::{Act, ConnectionNo, Controls, Ledger, controls::DAY_MS, dates::Recovered};
+use crate::{
+    Cause, SLICE_ROWS,
+    cause::Reason,
+    party::Role,
+    resync::Dated,
+    wire::{Objection, Share},
+};
 
 #[record(compact)]
 pub(super) struct FirstControl {
+    /// No earlier line has a later time, and no later one with an exact time has an earlier.
     at: Time,
     /// The incarnation whose recovery may give back payments from before it. To a store that had it, all are later.
     recovered_in: Option<u64>,
     cut: Option<Cut>,
 }
 
-/// Which of an account's tries had ended at its first control.
+/// Only version 0.7 wrote this. Its `at` may be a wrong clock's.
 #[record(compact)]
 #[derive(Clone)]
 pub(crate) struct Cut {
     last_connection: ConnectionNo,
-    /// Some connections' last tries, and the earlier ones that were still held.
     tries: Vec<(ConnectionNo, u64, Vec<u64>)>,
 }
 
-impl Cut {
-    fn follows(&self, (connection, number): TryName) -> Option<bool> {
-        match self.tries.iter().find(|it| it.0 == connection) {
-            Some((_, last, held)) => Some(number <= *last && !held.contains(&number)),
-            None => (connection > self.last_connection).then_some(false),
-        }
-    }
+#[record(compact)]
+pub(super) struct Doubtful {
+    amount: u64,
+    day_ends: Time,
+}
+
+#[derive(PartialEq)]
+enum Counts {
+    Yes,
+    No,
+    Perhaps,
 }
 
 impl Ledger {
-    pub(super) fn count_from_now(&mut self, account: u64) -> Result<()> {
-        let has_holds = self.balance(account)?.held > 0;
-        let cut = self.is_whole().then(|| self.cut(has_holds));
-        self.log(&Act::CountsFrom(account, now(), cut.clone()));
-        self.date_first_control(account, now(), cut);
-        Ok(())
+    pub(super) fn count_from_now(&mut self, account: u64) {
+        let is_clear = !self.feed.is_set_back() && !self.may_have_just_paid(account);
+        let at = Time(self.feed.horizon().0 - u64::from(is_clear));
+        self.log(&Act::CountsFrom(account, at, None));
+        self.date_first_control(account, at, None);
     }
 
-    /// It leaves out the members that can only pay in, and a connection that has over a page of holds.
-    fn cut(&self, has_holds: bool) -> Cut {
-        let all = self.connections.iter().take(SEARCHED_CONNECTIONS).map(|(_, it)| it);
-        let debtors =
-            all.filter(|it| it.mandate.as_ref().and_then(|(name, _)| self.accepted.get(name)) != Some(true));
-        let tries = debtors.map(|it| it.number).take(MOST_CONNECTIONS).filter_map(|connection| {
-            let held = if has_holds { self.page_of_holds(connection, 0) } else { Vec::new() };
-            let is_all = held.last().is_none_or(|last| self.holds_of(connection, *last).nth(1).is_none());
-            is_all.then(|| (connection, self.last_try(connection), held))
-        });
-        Cut { last_connection: self.connected, tries: tries.collect() }
+    /// In this millisecond.
+    fn may_have_just_paid(&self, account: u64) -> bool {
+        let newest_first = (1..=self.feed.last()).rev().map(|number| self.statement.get(&number));
+        for (nth, line) in newest_first.enumerate() {
+            match line {
+                Some(line) if line.at.0 < now() => return false,
+                Some(line) if nth < SLICE_ROWS && (line.account != account || line.amount >= 0) => {}
+                _ => return true,
+            }
+        }
+        false
     }
 
     /// The earliest stands.
@@ -66,24 +73,73 @@ impl Ledger {
         self.first_controls.insert(&account, &first);
     }
 
-    /// For a payment that has just counted for the day that ends then, which a clock that went back has yet to reach.
-    #[cold]
-    pub(super) fn note_day(&self, name: TryName, account: u64, day_ends: Time) {
-        let start = Time(day_ends.0.saturating_sub(DAY_MS));
-        if now() < start {
-            self.log(&Act::CountsAt(name, account, start));
+    /// In this recovery, no time shows for which day one of the account's payments counted.
+    pub(super) fn doubt_days(&mut self, account: u64) {
+        self.unsure_days.insert(&account, &incarnation());
+    }
+
+    fn counts_today(&self, account: u64, day_starts: Time, dated: Dated) -> Counts {
+        let (earliest, latest) = match self.recovered(dated) {
+            Recovered::Exact => (dated.at, dated.at),
+            Recovered::Between(since, until) => (since, until),
+        };
+        let first = self.first_controls.get(&account).filter(|it| it.recovered_in.is_some());
+        let has_unsure_start = first.as_ref().is_some_and(|it| it.cut.is_some());
+        if has_unsure_start || self.unsure_days.get(&account) == Some(incarnation()) {
+            let is_recent = latest.0.saturating_add(DAY_MS) >= day_starts.0;
+            return if is_recent { Counts::Perhaps } else { Counts::No };
+        }
+        let counts_after = first.map_or(Time(0), |it| it.at);
+        if latest < day_starts || dated.is_exact && dated.at < counts_after {
+            Counts::No
+        } else if earliest >= day_starts && earliest > counts_after {
+            Counts::Yes
+        } else {
+            Counts::Perhaps
         }
     }
 
-    /// A time in the day for which a payment counted, if a book gives it back. One from before the first control counts for none.
-    /// A date that has yet to come was a fast clock's, and is ignored.
+    /// For a payment that a book gives back. Returns whether it surely counts for today.
     #[cold]
-    pub(super) fn counts_at(&self, name: TryName, account: u64, paid: Time) -> Time {
-        let is_earlier = self.first_controls.get(&account).is_some_and(|first| {
-            let by_clock = first.recovered_in == Some(incarnation()) && paid < first.at && first.at <= now();
-            first.cut.and_then(|cut| cut.follows(name)).unwrap_or(by_clock)
-        });
-        let logged = self.counted_later.get(&(name.0, name.1, account)).filter(|at| *at <= now());
-        if is_earlier { Time(0) } else { logged.unwrap_or(paid) }
+    pub(super) fn recount(&mut self, account: u64, paid: u64, dated: Dated) -> bool {
+        let Some(controls) = self.accounts.get(&account).and_then(|it| it.controls) else { return false };
+        let counts = self.counts_today(account, controls.start_of_day(), dated);
+        if counts == Counts::Perhaps {
+            self.has_rare_rows = true;
+            self.set_doubtful(account, self.doubtful_today(account).saturating_add(paid), &controls);
+        }
+        counts == Counts::Yes
+    }
+
+    pub(super) fn doubtful_today(&self, account: u64) -> u64 {
+        let doubtful = self.has_rare_rows.then(|| self.doubtful.get(&account)).flatten();
+        doubtful.filter(|it| now() < it.day_ends).map_or(0, |it| it.amount)
+    }
+
+    pub(super) fn set_doubtful(&mut self, account: u64, amount: u64, controls: &Controls) {
+        if amount > 0 {
+            self.doubtful.insert(&account, &Doubtful { amount, day_ends: controls.end_of_day() });
+        }
+    }
+
+    /// Refuses a share that is within a day's limit only if doubtful payments do not count.
+    pub(super) fn check_doubtful(&self, share: &Share) -> Result<(), Objection> {
+        for debit in share.debits().filter(|it| self.doubtful_today(it.account) > 0) {
+            let (account, doubtful) = (debit.account, self.doubtful_today(debit.account));
+            let Some(funds) = self.accounts.get(&account) else { continue };
+            let controls = funds.controls_today(account, &self.counted_at);
+            let Some(most) = controls.limits.day else { continue };
+            let own = share.debits().filter(|it| it.account == account);
+            let paying: i128 = own.map(|it| -i128::from(it.amount)).sum();
+            let sure = i128::from(controls.paid_today) + i128::from(funds.show(account).held) + paying;
+            if (sure..sure + i128::from(doubtful)).contains(&most.into()) {
+                let why = format!(
+                    "account {account} may pay at most {most} in a day, and a restore has left it unknown whether it paid \
+                     {doubtful} today; repeat this after its day ends, or raise the limit"
+                );
+                return Err(Objection::Refused(Reason::new(Cause::Busy, why).at(debit.leg)));
+            }
+        }
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Balance, ConnectionNo, EscrowNo, Ledger, Summary};
+use super::{Balance, ConnectionNo, EscrowNo, Ledger, Summary, dates::Recovered};
 use crate::{
     Cursor, Page, SLICE_ROWS, Side,
     feed::{self, Row, Stamp},
@@ -43,6 +43,8 @@ pub(super) struct Change {
     /// When it first happened, if a recovery gave it back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dated: Option<Time>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered: Option<Recovered>,
 }
 
 impl Row for Change {
@@ -79,9 +81,18 @@ impl Ledger {
                 reference,
                 named,
                 dated,
+                recovered,
             } = change;
+            // Version 0.7 gave a line that it put back only a date.
+            let is_put_back = recovered.is_some() || dated.is_some() && id.is_some();
+            let may_be_redated = id.is_none() && dated.is_none();
             let latest =
-                id.is_none().then(|| self.party().read(|party| party.latest_date_of(number))).flatten();
+                may_be_redated.then(|| self.party().read(|party| party.latest_date_of(number))).flatten();
+            let between = match recovered {
+                Some(Recovered::Between(since, until)) => Some((since, until)),
+                _ => latest.filter(|latest| *latest < at.0).map(|latest| (Time(0), latest)),
+            };
+            let balance = (!is_put_back && between.is_none()).then_some(balance);
             let dated = dated.or(latest.map(|it| it.min(at.0)));
             let (at, id) = (dated.or(Some(at.0)).filter(|at| at.0 > 0), id.map(String::from));
             let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
@@ -94,6 +105,7 @@ impl Ledger {
             rows.push(Entry {
                 number,
                 at,
+                between,
                 account,
                 amount,
                 balance,
@@ -119,10 +131,13 @@ pub struct Entry {
     pub number: u64,
     /// `None` for a line that version 0.3 wrote.
     pub at: Option<Time>,
+    /// If a restore lost its time, so that `at` is a guess: the earliest and the latest that it can have had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub between: Option<(Time, Time)>,
     pub account: u64,
     pub amount: i64,
-    /// The account's balance afterwards.
-    pub balance: i64,
+    /// The account's balance afterwards. `None` for a line of a recovery, which may be out of its order.
+    pub balance: Option<i64>,
     /// The settlement; `None` for an opening balance.
     pub id: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -210,7 +225,7 @@ impl LedgerReader {
     }
 
     pub fn source(&self, this: Ref<Self>) -> Result<crate::Source> {
-        self.look(this, |ledger| Ok(ledger.party().read(|party| party.source())))
+        self.look(this, |ledger| Ok(ledger.party().read(|party| party.source(ledger.feed.horizon()))))
     }
 
     /// Every method reads by way of this, since a restore may have brought back a reader that was revoked.

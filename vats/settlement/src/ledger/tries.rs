@@ -45,10 +45,19 @@ pub(super) struct Ended {
     pub at: Time,
 }
 
-/// If a book has put a try back, the time of its first end follows its row.
+/// If a book has put a try back, or the clock had been set back, the time of its first end follows its row.
 pub(super) fn first_ended(row: &[u8]) -> Dated {
     let (Ended { at, .. }, rest) = postcard::take_from_bytes(row).expect("this vat packed it");
-    if rest.is_empty() { at.into() } else { unpack(rest) }
+    if rest.is_empty() {
+        return at.into();
+    }
+    // Version 0.7 did not say whether it is exact.
+    let (dated, rest) = postcard::take_from_bytes(rest).expect("this vat packed it");
+    Dated { is_exact: !rest.is_empty() && unpack(rest), ..dated }
+}
+
+pub(super) fn append_date(row: &mut Vec<u8>, dated: &Dated) {
+    append(row, &(dated, dated.is_exact));
 }
 
 /// What all the items of a batch share, so that each is read and written once.
@@ -121,11 +130,14 @@ impl Ledger {
                     let ended = self.counts.ended;
                     let done = self.end_try(&mut session, number, end, tag, share);
                     if end == End::Committed {
-                        let times =
-                            times.get_or_insert_with(|| wire::Times { now: now(), earlier: Vec::new() });
+                        let tell = |dated| self.time_to_tell(session.connection.number, dated);
+                        let times = times.get_or_insert_with(|| wire::Times {
+                            now: tell(self.date()),
+                            earlier: Vec::new(),
+                        });
                         let earlier = (self.counts.ended == ended)
                             .then(|| self.ended.get(&(session.connection.number, number)));
-                        times.earlier.extend(earlier.flatten().map(|row| (place, first_ended(&row).at)));
+                        times.earlier.extend(earlier.flatten().map(|row| (place, tell(first_ended(&row)))));
                     }
                     done
                 }
@@ -216,6 +228,7 @@ impl Ledger {
         let verdict = checked.and_then(|()| {
             let scope =
                 session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
+            self.check_doubtful(&share)?;
             self.set_aside(&share.moves, scope, session.sums, is_firm).map(|sums| session.sums = sums)
         });
         if let Err(Objection::Declined(_)) = verdict {
@@ -315,7 +328,7 @@ impl Ledger {
     pub(super) fn end_funds(&mut self, account: u64, amount: i64, decision: Decision) -> i64 {
         self.accounts
             .update(&account, |funds| {
-                funds.end_and_count(account, amount, decision, None, &mut self.counted_at)
+                funds.end_and_count(account, amount, decision, true, &mut self.counted_at)
             })
             .expect("accounts are never closed")
     }
@@ -364,7 +377,8 @@ impl Ledger {
             self.end_held(session, number, &Held { share, since, first, group, mandate }, end);
             row.truncate(share_bytes);
             append(&mut row, &(end, Some(tag), now()));
-            session.dated.inspect(|at| append(&mut row, at));
+            let dated = session.dated.or_else(|| self.feed.is_set_back().then(|| self.date()));
+            dated.inspect(|dated| append_date(&mut row, dated));
             self.ended.insert(&name, &row);
             return Ok(());
         }
@@ -411,18 +425,14 @@ impl Ledger {
             self.unscreened.remove(&(session.connection.number, number));
         }
         for &Move { leg, account, amount } in &share.moves {
-            let name = (session.connection.number, number);
-            let dated = session.dated.map(|it| self.counts_at(name, account, it.at));
-            let Some((balance, day_ends)) = self.accounts.update(&account, |funds| {
-                let balance = funds.end_and_count(account, amount, decision, dated, &mut self.counted_at);
-                (balance, funds.controls.map(|it| it.day_ends))
+            let booked = session.dated.filter(|_| end == End::Committed && amount < 0);
+            let counts = booked.is_none_or(|dated| self.recount(account, amount.unsigned_abs(), dated));
+            let Some(balance) = self.accounts.update(&account, |funds| {
+                funds.end_and_count(account, amount, decision, counts, &mut self.counted_at)
             }) else {
                 session.lacks_an_account = true;
                 continue;
             };
-            if let (Some(day_ends), End::Committed, ..0, None) = (day_ends, end, amount, dated) {
-                self.note_day(name, account, day_ends);
-            }
             match mandate.as_deref() {
                 None => {}
                 own if own == session.mandate() => session.sums.end(amount, decision),
@@ -442,7 +452,6 @@ impl Ledger {
                         other: if amount < 0 { share.payee.clone() } else { share.payer.clone() },
                         reference: share.reference.clone(),
                         named: share.named.clone(),
-                        dated: session.dated.map(|it| it.at),
                         ..Change::default()
                     });
                 }

@@ -148,6 +148,9 @@ pub struct Party {
     /// From version 0.6, in the first history that did so.
     #[serde(default, rename = "upgraded", skip_serializing_if = "Option::is_none")]
     upgraded: Option<Time>,
+    /// The same, of the histories that skipped version 0.7.
+    #[serde(default, rename = "skipped", skip_serializing_if = "Option::is_none")]
+    skipped: Option<Time>,
     /// The last row that version 0.6 wrote, if it began to recover on a store from before that.
     #[serde(default, rename = "last_row_of_0_6", skip_serializing_if = "Option::is_none")]
     last_row_of_0_6: Option<u64>,
@@ -178,9 +181,22 @@ impl Party {
         self.upgraded = Some(self.upgraded.map_or(at, |other| other.min(at)));
     }
 
+    pub(crate) fn note_skipped(&mut self, at: Time) {
+        self.note_upgraded(at);
+        self.skipped = Some(self.skipped.map_or(at, |other| other.min(at)));
+    }
+
+    pub(crate) fn upgraded(&self) -> Option<Time> {
+        self.upgraded
+    }
+
     pub(crate) fn replay_upgraded(&mut self, at: Time, last_row: u64) {
         self.note_upgraded(at);
         self.last_row_of_0_6.get_or_insert(last_row);
+    }
+
+    pub(crate) fn note_row_of_0_6(&mut self, row: u64) {
+        self.last_row_of_0_6 = Some(row);
     }
 
     /// A row that version 0.6 gave back has the time of that recovery, though it is from before the upgrade.
@@ -188,8 +204,8 @@ impl Party {
         self.upgraded.filter(|_| Some(row) <= self.last_row_of_0_6)
     }
 
-    pub(crate) fn source(&self) -> crate::Source {
-        crate::Source::here(self.upgraded)
+    pub(crate) fn source(&self, latest: Time) -> crate::Source {
+        crate::Source::here(self.upgraded, self.skipped == self.upgraded, latest)
     }
 
     pub(crate) fn is_directory_here(&self) -> Option<bool> {
@@ -241,7 +257,7 @@ impl Roll {
 }
 
 /// Whether an address is on this vat's kernel.
-fn is_here(address: &str) -> bool {
+pub(crate) fn is_here(address: &str) -> bool {
     address.split('/').next() == vatkeep_sdk::address().split('/').next()
 }
 

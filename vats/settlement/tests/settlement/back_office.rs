@@ -223,6 +223,26 @@ fn a_cursor_is_refused_after_a_rollback_though_its_row_was_pruned_or_a_restore_f
 }
 
 #[test]
+fn a_cursor_is_told_where_to_resume_though_its_history_set_the_clock_back_past_the_backup() {
+    let world = World::new();
+    let [kernel] = world.kernels();
+    let ledger = world.deploy::<Ledger>(kernel, "ledger", ledger::run, ());
+    let write = |account: u64, skew_ms: i64| {
+        world.skew_clock(kernel, skew_ms);
+        ledger.open_accounts(account, 1, 1, None).wait().unwrap()
+    };
+    write(1, 0);
+    write(2, 5000);
+    let backup = world.backup(kernel);
+    write(3, 9000);
+    write(4, 1000);
+    let cursor = ledger.statement(None, None).wait().unwrap().next;
+    world.restore(kernel, &backup);
+    let refusal = ledger.statement(&cursor, None).wait().unwrap_err();
+    assert_eq!(refusal.data::<Parted>().map(|it| it.last_shared), Some(1), "{refusal}");
+}
+
+#[test]
 fn a_number_is_refused_after_a_restore_to_before_the_first_row() {
     let world = World::new();
     let mut market = Market::native(&world);

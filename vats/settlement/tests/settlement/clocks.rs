@@ -141,12 +141,13 @@ fn a_line_keeps_its_time_through_losses_in_turn() {
     for backups in [&of_payee, &unconfirmed, &of_payee, &of_escrow, &of_payee, &of_payer] {
         restore(&world, backups);
         assert_eq!(times(), before);
+        assert!(market.ledgers.into_iter().flat_map(statement).all(|it| it.between.is_none()));
     }
 }
 
 #[test]
-#[should_panic = "its line has moved"]
-fn known_issue_a_line_moves_if_only_the_lost_disk_had_its_time() {
+fn a_line_says_that_its_time_is_a_guess_if_only_the_lost_disk_had_it() {
+    let mut guesses = 0;
     for steps in 0..8 {
         let world = World::new();
         let market = Enrolled::new(&world);
@@ -156,15 +157,25 @@ fn known_issue_a_line_moves_if_only_the_lost_disk_had_its_time() {
         world.heal();
         market.cut_after(steps);
         let shown = statement(market.ledgers[1]).pop().unwrap();
-        restore(&world, &backups);
-        world.heal();
-        world.advance(A_WHILE);
-        assert_eq!(
-            statement(market.ledgers[1])[shown.number as usize - 1].at,
-            shown.at,
-            "its line has moved"
-        );
+        let of_escrow = back_up(&world, &[market.hub]);
+        // Neither the ledger's answer to a repeat nor its report may turn a guess into a fact.
+        for lost in [&backups, &backups, &of_escrow, &backups] {
+            restore(&world, lost);
+            world.heal();
+            world.advance(A_WHILE);
+            let line = statement(market.ledgers[1]).swap_remove(shown.number as usize - 1);
+            assert_is_dated_truly(&line, &shown);
+            guesses += usize::from(line.between.is_some());
+        }
     }
+    assert!(guesses > 0);
+}
+
+/// For a line that has come back.
+#[track_caller]
+pub fn assert_is_dated_truly(line: &Entry, first: &Entry) {
+    let (since, until) = line.between.unwrap_or((line.at.unwrap(), line.at.unwrap()));
+    assert!((since..=until).contains(&first.at.unwrap()), "{first:?} has moved to {line:?}");
 }
 
 /// What an account that paid 90 has paid after a restore, if it got its first control under a fast clock.
@@ -235,8 +246,7 @@ fn a_restore_counts_what_was_paid_under_a_slow_clock_as_it_was_counted() {
 }
 
 #[test]
-#[should_panic = "the count is short"]
-fn known_issue_a_restore_forgets_a_payment_if_the_directory_never_heard_that_its_clock_was_slow() {
+fn a_restore_counts_a_payment_though_the_directory_never_heard_that_its_clock_was_slow() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let (bank, ledger) = (market.banks[0], market.ledgers[0]);
@@ -252,4 +262,50 @@ fn known_issue_a_restore_forgets_a_payment_if_the_directory_never_heard_that_its
     world.heal();
     world.advance(A_WHILE);
     assert_eq!(ledger.controls(1).wait().unwrap().paid_today, 90, "the count is short");
+}
+
+#[test]
+fn a_payment_that_may_have_been_yesterdays_counts_for_today_and_causes_no_refund() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (bank, ledger) = (market.banks[0], market.ledgers[0]);
+    let day_starts_ms = (u128::from((world.now() + DAY / 24).0) % DAY.as_millis()) as u32;
+    ledger.limit_account(1, ledger::Limits { payment: None, day: Some(100), day_starts_ms }).wait().unwrap();
+    let backups = back_up(&world, &[bank]);
+    world.skew_clock(bank, -120_000);
+    market.pay("unsure", 60);
+    world.skew_clock(bank, 0);
+    world.advance(DAY / 12);
+    market.pay("sure", 10);
+    restore(&world, &backups);
+
+    let controls = ledger.controls(1).wait().unwrap();
+    assert_eq!((controls.paid_today, controls.doubtful), (70, 60));
+    market.pay("fits either way", 30);
+    assert_eq!(market.settle("never fits", 61).wait().unwrap().code, Some(Cause::OverAccountLimit));
+    let refusal = market.settle("may fit", 60).wait().unwrap_err();
+    assert!(refusal.data::<Refusal>().unwrap().repeat, "{refusal}");
+    world.advance(DAY);
+    market.pay("may fit", 60);
+    assert_eq!(ledger.controls(1).wait().unwrap().doubtful, 0);
+}
+
+#[test]
+fn a_restore_drops_no_payment_that_counted_before_its_accounts_day_was_moved() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, backups) = (market.ledgers[0], back_up(&world, &[market.banks[0]]));
+    let begin_day = || {
+        let day_starts_ms = (u128::from(world.now().0) % DAY.as_millis()) as u32;
+        ledger
+            .limit_account(1, ledger::Limits { payment: None, day: Some(100), day_starts_ms })
+            .wait()
+            .unwrap()
+    };
+    begin_day();
+    market.pay("x", 90);
+    world.advance(A_WHILE);
+    assert_eq!(begin_day().paid_today, 90);
+    restore(&world, &backups);
+    assert_eq!(ledger.controls(1).wait().unwrap().paid_today, 90);
 }

@@ -41,10 +41,12 @@ fn restore_a_ledger_from_before_its_upgrade(is_escrow_upgraded: bool) {
     restore(&world, &backups);
     market.upgrade(2);
     world.advance(A_WHILE);
-    let upgraded = world.remote(market.ledgers[1].reader().wait().unwrap()).source().wait().unwrap().upgraded;
+    let upgraded = world.remote(market.ledgers[1].reader().wait().unwrap()).source().wait().unwrap().left_0_6;
     let [.., before, after] = &statement(market.ledgers[1])[..] else { panic!() };
     assert_eq!([&before.id, &after.id].map(Option::as_deref), [Some("before"), Some("after")]);
-    assert!(before.at <= upgraded && upgraded < after.at, "a line has another key");
+    let earliest = before.between.map_or(before.at, |(since, _)| Some(since));
+    assert!(earliest <= upgraded && upgraded < after.at, "a line has another key");
+    assert_eq!(after.between.is_none(), is_escrow_upgraded);
 }
 
 #[test]
@@ -53,8 +55,7 @@ fn a_restore_keeps_each_line_on_its_side_of_the_upgrade() {
 }
 
 #[test]
-#[should_panic = "a line has another key"]
-fn known_issue_a_line_that_an_escrow_of_0_6_gives_back_has_another_webhook_key() {
+fn a_line_that_an_escrow_of_0_6_gives_back_says_that_it_may_be_from_before_the_upgrade() {
     restore_a_ledger_from_before_its_upgrade(false);
 }
 
@@ -70,7 +71,7 @@ fn an_opening_balance_of_0_6_stays_before_the_upgrade() {
     restore(&world, &backups);
     market.upgrade(2);
     world.advance(A_WHILE);
-    let upgraded = world.remote(ledger.reader().wait().unwrap()).source().wait().unwrap().upgraded;
+    let upgraded = world.remote(ledger.reader().wait().unwrap()).source().wait().unwrap().left_0_6;
     let [.., before, after] = &statement(ledger)[..] else { panic!() };
     assert_eq!([before.account, after.account], [70, 71]);
     assert!(before.at.is_some() && before.at <= upgraded && upgraded < after.at, "a line has another key");

@@ -554,15 +554,19 @@ fn a_line_never_gets_the_time_of_its_hold() {
 }
 
 #[test]
-#[should_panic = "its line has moved"]
-fn known_issue_a_line_moves_by_the_error_of_a_clock_that_was_out_of_reach() {
+fn a_line_that_moves_by_the_error_of_a_clock_out_of_reach_says_that_its_time_is_a_guess() {
     let world = World::new();
     let market = beside(&world);
     world.skew_clock(market.banks[1], -5000);
     world.advance(A_WHILE);
     let backups = back_up(&world, &[market.hub]);
     assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
-    market.assert_line_keeps_its_time(&backups, market.banks[1]);
+    let first = statement(market.ledgers[0]).pop().unwrap();
+    world.cut(market.hub, market.banks[1]);
+    restore(&world, &backups);
+    world.heal();
+    world.advance(3 * A_WHILE);
+    crate::clocks::assert_is_dated_truly(&statement(market.ledgers[0]).pop().unwrap(), &first);
 }
 
 #[test]

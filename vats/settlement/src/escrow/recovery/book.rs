@@ -72,13 +72,14 @@ impl Escrow {
                         .map(by_its_clock),
                 };
                 let at = applied.or_else(|| attempt.decided_at().map(by_its_clock))?;
-                Some((number, Dated { at, beside: attempt.written_beside(is_beside) }))
+                // A ledger beside it has lost no line that the escrow kept, so that time is from a third party.
+                let is_exact = applied.is_some() && attempt.part_at(ledger).is_some() && !is_beside(ledger);
+                Some((number, Dated { at, beside: attempt.written_beside(is_beside), is_exact }))
             }
             _ => None,
         };
-        let mut page = page(entries)?;
-        crate::packing::append(&mut page, &crate::resync::Dates::from_iter(entries.iter().filter_map(date)));
-        Some(page)
+        let dates = crate::resync::Dates::from_iter(entries.iter().filter_map(date));
+        (!entries.is_empty()).then(|| crate::resync::pack_page(entries, &dates))
     }
 
     pub(super) fn index_try(&mut self, ledger: &str, number: u64) {

@@ -111,6 +111,8 @@ pub(crate) enum Act {
     InsideLogged(u64),
     /// This ledger was lost together with the escrow, or the operator has dismissed that.
     JointLoss(String, bool),
+    /// As `UpgradedAt`, but past version 0.7.
+    SkippedAt(Time),
 }
 
 impl From<Note> for Act {
@@ -178,6 +180,7 @@ impl Role for Escrow {
             Act::InsideLogged(left_out) => self.witnesses.lacks_inside = self.feed.last() < left_out,
             Act::JointLoss(ledger, stands) => self.set_joint_loss(&ledger, stands),
             Act::Facts(at, facts) => return Ok(facts.iter().map(|it| self.replay_fact(at, it)).sum()),
+            Act::SkippedAt(at) => self.party().update(|party| party.note_skipped(at)),
             Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
             Act::Funded(number, deal) => return Ok(self.replay_funded(number, &deal)),
             Act::Disconnect(ledger) => self.remove_ledger(&ledger),

@@ -20,7 +20,7 @@ use crate::{
     ledger::DoorCalls,
     packing::{pack, unpack},
     party::{Party, Role, next_epoch, pause},
-    resync::{PAGE_LEGS, Reported, Said, read_page},
+    resync::{PAGE_LEGS, Reported, Said, read_report},
     wire::{End, Item},
 };
 
@@ -145,7 +145,7 @@ impl Escrow {
 
     /// Returns the page's last number.
     pub(super) fn take_report(&mut self, ledger: &str, page: &[u8], is_whole: bool) -> Result<Option<u64>> {
-        let ((rows, dates), lead) = (read_page::<Reported>(page)?, self.leads.get(ledger).unwrap_or(0));
+        let ((rows, dates), lead) = (read_report(page)?, self.leads.get(ledger).unwrap_or(0));
         let date = |number| dates.get(&number).map(|it| Time(it.at.0.saturating_sub_signed(lead)).min(now()));
         let is_sound = rows.len() <= PAGE_LEGS && rows.is_sorted_by(|one, other| one.number < other.number);
         ensure!(is_sound, "its report is too long, or out of order");
@@ -176,7 +176,9 @@ impl Escrow {
             };
             it.hear_report(part, said, is_whole, &secret);
             if let (Stage::Done, Some(at)) = (it.attempt.progress[part].stage, date(number)) {
-                it.attempt.note_applied(part, dates[&number].at);
+                if dates[&number].is_exact || !link.is_remote {
+                    it.attempt.note_applied(part, dates[&number].at);
+                }
                 it.attempt.date_deal(at);
                 it.attempt.date_beside(dates[&number].beside.map_or(at, |at| at.min(now())));
             }

@@ -54,6 +54,8 @@ impl Ledger {
                 Door::grant(this);
                 ledger.become_party(this);
             }
+            // Older code may have begun a recovery, on a store from before this upgrade.
+            ledger.keep_gap(None);
             // Whoever has a teller of version 0.3 could otherwise move any money.
             if ledger.mandates.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS, false)?;
@@ -63,8 +65,9 @@ impl Ledger {
                 let first = ledger.statement.iter().next().filter(|_| ledger.predates_keys());
                 ledger.open_log(first.map_or(Time(0), |(_, first)| first.stamp().0));
                 let at = ledger.feed.horizon();
-                ledger.party().update(|party| party.note_upgraded(at));
+                ledger.party().update(|party| party.note_skipped(at));
                 ledger.log(&Act::UpgradedAt(at));
+                ledger.log(&Act::SkippedAt(at));
             } else {
                 currency.inspect(|it| ledger.log(&Act::Currency((*it).to_owned())));
             }

@@ -54,16 +54,18 @@ pub(crate) enum Act {
     OpenAt(u64, u64, i64, bool, Time),
     /// For a hold from before version 0.6.
     ResolveEarlier(u64, Decision, String),
-    /// An account gets its first control, and its payments count from then on.
     /// From version 0.6.
     UpgradedAt(Time),
+    /// An account gets its first control, and its payments count from then on.
     CountsFrom(u64, Time, Option<Cut>),
-    /// An account's payment counted for the day that starts then.
+    /// Only version 0.7 wrote this. An account's payment counted for a later day than its time's.
     CountsAt(TryName, u64, Time),
     /// No prune may make an account's ID too old.
     Await(u64, String),
     /// Its key has been forgotten, so it is too old after all.
     EndAwait(u64, String),
+    /// As `UpgradedAt`, but past version 0.7.
+    SkippedAt(Time),
 }
 
 impl From<Note> for Act {
@@ -110,6 +112,7 @@ impl Ledger {
                     "its log is of a ledger in {currency}, and this one is in {own}; terminate it, and deploy it again"
                 );
             }
+            Act::SkippedAt(at) => self.party().update(|party| party.note_skipped(at)),
             Act::UpgradedAt(at) => {
                 let last = self.feed.last();
                 self.party().update(|party| party.replay_upgraded(at, last))
@@ -121,6 +124,10 @@ impl Ledger {
             | Act::OpenAt(first, count, balance, unlimited, _) => {
                 let dated = if let Act::OpenAt(.., at) = act { Some(at) } else { None };
                 self.open_range(first..first + count, balance, unlimited, dated);
+                if dated.is_none() {
+                    let last = self.feed.last();
+                    self.party().update(|party| party.note_row_of_0_6(last));
+                }
                 return Ok(count as usize);
             }
             Act::Mandate(name, state) => {
@@ -143,7 +150,7 @@ impl Ledger {
             Act::Await(account, id) => self.awaited_ids.insert(&(account, id), &()),
             Act::EndAwait(account, id) => _ = self.awaited_ids.remove(&(account, id)),
             Act::CountsFrom(account, at, cut) => self.date_first_control(account, at, cut),
-            Act::CountsAt(name, account, at) => self.counted_later.insert(&(name.0, name.1, account), &at),
+            Act::CountsAt(_, account, _) => self.doubt_days(account),
             Act::Resolve(name, decision, note) => self.end_orphan(name, decision, &note),
         }
         Ok(1)

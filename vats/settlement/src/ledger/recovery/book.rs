@@ -11,11 +11,11 @@ use crate::{
         Connection, Ledger, Terms, TryName,
         keys::Key,
         mandate::Sums,
-        tries::{Ended, Held, Session, check_size},
+        tries::{Ended, Held, Session, append_date, check_size},
     },
     packing::{pack, unpack},
     party::{Role, Tie},
-    resync::{Booked, Dated, Dates, read_page},
+    resync::{Booked, Dates, read_book},
     wire::{End, Move, Share},
 };
 
@@ -43,7 +43,7 @@ impl Ledger {
         self.check_takes_books()?;
         let mut runs = Vec::<(_, Vec<Booked>)>::new();
         let has_switched = self.mandate_of(&connection, 0).is_some();
-        let (entries, dates) = read_page(page)?;
+        let (entries, dates) = read_book(page)?;
         for entry in entries {
             let number = match entry {
                 Booked::End { number, .. } | Booked::Try { number, .. } | Booked::Keys(number, _) => number,
@@ -104,13 +104,14 @@ impl Ledger {
             if lack.is_some() {
                 break;
             }
-            session.dated = match entry {
-                Booked::End { number, .. } | Booked::Try { number, .. } => {
-                    dates.get(&number).map(|it| Dated { at: now().min(it.at), ..*it })
-                }
+            let booked = match entry {
+                Booked::End { number, .. } | Booked::Try { number, .. } => dates.get(&number).copied(),
                 _ => None,
             };
+            let (dated, last_line) = (self.date_booked(booked), self.feed.last());
+            session.dated = Some(dated);
             fetched += u64::from(self.put_back(&mut session, entry, scope.as_deref())?);
+            self.mark_recovered(last_line, dated);
         }
         self.end_session(&session);
         session.mandate().zip(scope).inspect(|(mandate, scope)| self.review_limit(mandate, scope, before));
@@ -228,7 +229,7 @@ impl Ledger {
             self.review_funds(&moves);
         }
         let mut row = pack(&Ended { share: held.share, end, tag: Some(tag), at: held.since });
-        session.dated.inspect(|at| crate::packing::append(&mut row, at));
+        session.dated.inspect(|dated| append_date(&mut row, dated));
         self.ended.insert(&name, &row);
         Ok(true)
     }

@@ -117,6 +117,7 @@ impl Role for Ledger {
     }
 
     fn review(&mut self) {
+        self.review_gap();
         let (is_listening, is_held_up, excused) =
             self.party().read(|party| (party.is_listening(), party.is_held_up(), party.excused()));
         let is_held_up = is_held_up || !self.is_open() && self.is_over_a_limit();

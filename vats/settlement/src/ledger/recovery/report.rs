@@ -7,8 +7,8 @@ use crate::{
         ConnectionNo, Ledger, TryName,
         tries::{Ended, Held, first_ended},
     },
-    packing::{pack, unpack},
-    resync::{PAGE_BYTES, PAGE_LEGS, Reported, Said, weight},
+    packing::unpack,
+    resync::{Dates, PAGE_BYTES, PAGE_LEGS, Reported, Said, pack_page, weight},
 };
 
 const TOO_OLD: &str = "it has pruned settlements that this escrow lacks; restore a newer backup";
@@ -112,6 +112,6 @@ impl Ledger {
             .filter(|it| is_unscreened(it.number) || has_lapsed(it))
             .for_each(|it| it.said = Said::Unscreened);
         let date = |it: &Reported| Some((it.number, first_ended(&self.ended.get(&(connection, it.number))?)));
-        pack(&(&page, crate::resync::Dates::from_iter(page.iter().filter_map(date))))
+        pack_page(&page, &Dates::from_iter(page.iter().filter_map(date)))
     }
 }

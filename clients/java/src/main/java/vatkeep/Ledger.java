@@ -12,10 +12,13 @@ public record Ledger(Client client, Ref ref) implements Recovering {
   /** The balance less what is held can be spent. */
   public record Balance(long account, long balance, long held, long incoming) {}
 
-  /** One line of a statement. An opening balance has no ID. */
+  /**
+   * One line of a statement. An opening balance has no ID. A line that a recovery wrote has no
+   * balance, and if its time is a guess, between has the earliest and the latest that it can be.
+   */
   public record Entry(
-      long number, Long at, long account, long amount, long balance, String id,
-      Party payer, Party payee, String reference) {}
+      long number, Long at, long account, long amount, Long balance, String id,
+      Party payer, Party payee, String reference, List<Long> between) {}
 
   /** An account at a named ledger. Another bank's may be past the range of a long. */
   public record Party(String ledger, BigInteger account) {
@@ -51,7 +54,8 @@ public record Ledger(Client client, Ref ref) implements Recovering {
 
   /** Frozen is null unless the account is. */
   public record Controls(
-      Freeze frozen, boolean closed, Limits limits, @JsonProperty("paid_today") long paidToday) {}
+      Freeze frozen, boolean closed, Limits limits, @JsonProperty("paid_today") long paidToday,
+      Long doubtful) {}
 
   /** The hook is a vat's address. With nulls it is asked about every credit, and no debit. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
