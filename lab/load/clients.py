@@ -200,9 +200,9 @@ class Client:
     def look(self) -> None:
         (bank, own), how = self.side(), self.dice.randrange(4)
         if how == 0:
-            ask(bank, "bank", "balance_at", own, wall() - self.dice.choice([1000, 5000]))
+            ask(bank, "bank", "balance_at", own, wall() - self.dice.choice([1000, 5000, 20_000]))
         elif how == 1:
-            ask(bank, "ledger", "balance", own)
+            ask(bank, self.dice.choice(["ledger", "feed"]), "balance", own)
         elif self.net.paid:
             ask(
                 self.dice.choice(self.net.hubs),
@@ -254,13 +254,18 @@ class Client:
             account,
             {"day": 100, "day_starts_ms": (wall() + 43_200_000) % 86_400_000},
         ):
-            self.probe(bank, account, 3, 60, story="limited")
+            for _ in range(3):
+                self.linger()
+                # After a restore, an error to repeat may last for the rest of the day.
+                ask(bank, "bank", "pay", self.order(account, 60, plain=True)[1], story="limited")
+                ask(bank, "ledger", "controls", account, story="counted")
 
     def alias(self) -> None:
         (bank, _), name = self.side(), next(self.ids)
         for account in 1, 2, None:
+            moved = {"moved_from": 1} if account == 2 else {}
             change = (
-                ("set_aliases", [{"alias": name, "account": account, "name": "N"}])
+                ("set_aliases", [{"alias": name, "account": account, "name": "N"} | moved])
                 if account
                 else ("remove_aliases", [name])
             )
@@ -328,7 +333,7 @@ class Client:
         """All banks move to one hub."""
         if self.dice.random() < 0.3 and self.net.moving.acquire(blocking=False):
             hub = self.dice.choice(self.net.hubs)
-            each(lambda bank: insist(bank, "bank", "join", hub.address), self.net.banks)
+            each(lambda bank: insist(bank, "bank", "join", hub.addresses["hub"]), self.net.banks)
             self.net.moving.release()
         self.linger()
 

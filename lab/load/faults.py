@@ -278,7 +278,7 @@ class Nemesis:
             sleep(self.dice.choice([0, 0, 2]))
         self.recover(kernels)
         for hub in (it for it in kernels if it in self.net.hubs):
-            for bank in (it for it in kernels if it in self.net.banks):
+            for bank in (it for it in kernels if it in self.net.banks and it is not hub):
                 hub.call(hub.escrow, "dismiss", bank.name)
         for it in losses:
             it.update(t1=now())

@@ -46,6 +46,45 @@ class Record:
         line = next(it for it in bank["lines"] if it["account"] == account and it["amount"] < 0)
         line["id"], queue[-1]["id"] = queue[-1]["id"], line["id"]
 
+    def restore(self) -> list[dict]:
+        """As if north had at last been restored to its first backup, and had got each line back."""
+        loss = {"e": "loss", "kernel": "north", "since": self.events[0]["t0"], "t0": self.state["t0"]}
+        self.events.append(loss | {"t1": self.state["t0"]})
+        pages = (result(it) for it in self.events if (it.get("kernel"), it.get("vat")) == ("north", "feed"))
+        copies = [*self.state["banks"]["north"]["statements"].values(), *(it["rows"] for it in pages if it)]
+        for line in (it for rows in (self.lines(), *copies) for it in rows if it["id"]):
+            line["balance"] = None
+        return [it for it in self.lines() if it["id"]]
+
+    def borrow(self, amount: int, **fields: Any) -> None:
+        """Two recovered lines, whose numbers hide that the debit came first."""
+        line = self.restore()[-1] | fields
+        self.lines().append(line | {"amount": amount, "at": line["at"] + 2})
+        self.lines().append(line | {"amount": -amount, "at": line["at"] + 1})
+
+    def time_out_an_item(self) -> None:
+        rows = (it for hub in self.state["hubs"].values() for it in hub["outcomes"])
+        next(it for it in rows if "/" in it["id"]).update(outcome="refunded", code="timed_out")
+
+    def lose_a_count(self) -> None:
+        """A restore of north excuses no other kernel, nor any call from before its backup."""
+        self.restore()
+        self.events[-1]["since"] = self.state["t0"]
+        self.state["bumps"]["north"] -= 1
+
+    def miscount_today(self) -> None:
+        self.restore()
+        read = {"vat": "ledger", "method": "controls", "args": [1], "key": "forged"}
+        self.events.append(self.op("balance") | read | {"body": {"result": {"paid_today": 10**9}}})
+
+
+def restored(forge: Callable[[Record], None]) -> Callable[[Record], None]:
+    return lambda r: (r.restore(), forge(r))
+
+
+def at_north(op: dict) -> bool:
+    return op["kernel"] == "north" and result(op) is not None
+
 
 def barred(method: str, why: str) -> Callable[[Record], None]:
     return lambda r: r.pay(r.op(method, lambda it: it.get("barred") == why)["args"][0]["id"])
@@ -99,6 +138,24 @@ FORGERIES = [
         ),
     ),
     ("`balance_at`", lambda r: r.op("balance_at")["body"].update(result=-1)),
+    ("`balance_at`", restored(lambda r: r.op("balance_at", at_north)["body"].update(result=10**7))),
+    (
+        "only a restore makes",
+        lambda r: r.op("balance_at").update(body={"error": {"data": {"code": "time_unknown"}}}),
+    ),
+    ("M16", lambda r: r.borrow(10**7)),
+    ("M23", lambda r: r.borrow(10**10)),
+    ("no account is overdrawn", restored(lambda r: result(r.op("balance", at_north)).update(balance=-1))),
+    ("only a recovery leaves", lambda r: r.lines()[-1].update(balance=None)),
+    ("a line keeps its time", lambda r: r.restore()[0].update(at=r.lines()[-1]["at"])),
+    ("a line keeps its time", lambda r: r.restore()[0].update(between=[r.lines()[-1]["at"]] * 2)),
+    ("no item of a file", Record.time_out_an_item),
+    ("a call runs once", Record.lose_a_count),
+    (
+        "a key has one",
+        restored(lambda r: r.events.append(r.op("pay", at_north) | {"body": {"result": None}})),
+    ),
+    ("`paid_today`", Record.miscount_today),
     ("a bank's statement", lambda r: r.state["banks"]["north"]["statements"]["1"].pop()),
     (
         "each queued payment ends",
@@ -131,6 +188,9 @@ def main() -> None:
     if broken := Judge(events).broken:
         sys.exit(f"the true record breaks {list(broken)}")
     text, missed = json.dumps(events), []
+    (record := Record(text)).restore()
+    if broken := Judge(record.events).broken:
+        sys.exit(f"the true record breaks {list(broken)} after a restore that loses nothing")
     for claim, forge in FORGERIES:
         forge(record := Record(text))
         if not any(name.startswith(claim) for name in Judge(record.events).broken):

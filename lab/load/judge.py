@@ -1,17 +1,18 @@
 """Checks a record against the promises. `judge.py RECORD` exits with 1 if one is broken.
 
-The ledgers' final lines are the truth, and every earlier answer must fit them. Nothing is excused. If a
-restore or a wrong clock may explain a broken claim, that cause follows its name in brackets.
+The ledgers' final lines are the truth, and every earlier answer must fit them. Only what the promises leave
+out is excused. If a restore or a wrong clock may explain a broken claim, that cause follows in brackets.
 """
 
 import gzip
+import itertools
 import json
 import math
 import pathlib
 import re
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 
@@ -36,6 +37,45 @@ def amount_of(op: dict) -> int:
     """The most that it can move. A payment may be returned, through another escrow."""
     terms = op["args"][0] if op["args"] and isinstance(op["args"][0], dict) else {}
     return 2 * terms.get("amount", 0) + sum(abs(it[2]) for it in op.get("legs", []) + terms.get("items", []))
+
+
+def span_of(line: dict) -> list[int]:
+    """The earliest and the latest time that a line can first have had."""
+    return line.get("between") or [line["at"], line["at"]]
+
+
+def least_sums(lines: list[dict], sign: int = 1) -> Iterator[tuple[dict, int]]:
+    """Each line with the sum so far, times `sign`. Recovered lines go by time, with rises first in a tie."""
+
+    def turn(line: dict) -> tuple[int, bool]:
+        is_fall = sign * line["amount"] < 0
+        return span_of(line)[is_fall], is_fall
+
+    total = 0
+    for is_recovered, run in itertools.groupby(lines, lambda it: it["balance"] is None):
+        for line in sorted(run, key=turn) if is_recovered else run:
+            total += sign * line["amount"]
+            yield line, total
+
+
+def balances_at(lines: list[dict], time: int) -> tuple[int, int]:
+    """The least and the most that an account can have had. They differ only if a line's time is a guess."""
+    least = most = 0
+    for line in lines:
+        since, until = span_of(line)
+        if line["balance"] is not None:
+            least, most = (line["balance"],) * 2 if until <= time else (least, most)
+        elif since <= time:
+            amounts = [line["amount"]] if until <= time else [0, line["amount"]]
+            least, most = least + min(amounts), most + max(amounts)
+    return least, most
+
+
+def grouped(lines: list[dict], field: str) -> Iterable[list[dict]]:
+    groups = defaultdict(list)
+    for line in lines:
+        groups[line.get(field)].append(line)
+    return groups.values()
 
 
 class Judge:
@@ -65,7 +105,10 @@ class Judge:
             for part in (
                 self.counts,
                 self.books,
+                self.overdrafts,
+                self.recovered_lines,
                 self.answers,
+                self.items,
                 self.queues,
                 self.requests,
                 self.returns,
@@ -105,9 +148,19 @@ class Judge:
             for kind in ("hubs", "banks")
         )
         if any(
-            a["t0"] <= b.get("t1", math.inf) and b["t0"] <= a.get("t1", math.inf) for a in hubs for b in banks
+            a is not b and a["t0"] <= b.get("t1", math.inf) and b["t0"] <= a.get("t1", math.inf)
+            for a in hubs
+            for b in banks
         ):
             return "an escrow and a ledger were lost together"
+
+    def forgotten(self, op: dict, by: float = math.inf) -> bool:
+        """Whether a restore before that moment may have made the call's kernel forget it."""
+        losses = self.lost(op["kernel"], op["t0"], op.get("t1", math.inf))
+        return any(it["t0"] <= by for it in losses)
+
+    def wall_ms(self, moment: float) -> float:
+        return self.head["wall"] + 1000 * (moment - self.head["t0"])
 
     def skewed(self, t1: float, *kernels: str) -> bool:
         return any(
@@ -136,14 +189,16 @@ class Judge:
                     "an error has its fields", {"code", "effect", "message", "retry"} <= set(error(op)), op
                 )
             if op.get("body") and (earlier := first.setdefault(op["key"], op)) is not op:
-                lost = self.lost(op["kernel"], earlier["t0"], max(op["t1"], earlier["t1"]))
-                self.claim(
-                    "a key has one outcome",
-                    earlier["body"] == op["body"],
-                    earlier,
-                    op,
-                    limit=lost and "its kernel was restored",
-                )
+                # A kernel that has gone back in time speaks only for the history that it has.
+                if self.forgotten(earlier, by=op["t1"]) or self.forgotten(op, by=earlier["t1"]):
+                    first[op["key"]] = max(earlier, op, key=lambda it: it["t1"])
+                else:
+                    self.claim(
+                        "a key has one outcome",
+                        (result(earlier), error(earlier)) == (result(op), error(op)),
+                        earlier,
+                        op,
+                    )
             if (
                 error(op)
                 and op["method"]
@@ -167,16 +222,13 @@ class Judge:
     def counts(self) -> None:
         for name, count in self.state["bumps"].items():
             ops = [op for op in self.by_method["bump"] if op["kernel"] == name]
-            told = sorted(result(op) or 0 for op in ops if error(op).get("effect") != "did_not_run")
-            limit = self.lost(name, 0, math.inf) and "its kernel was restored"
-            is_exact = told == list(range(1, count + 1))
+            ran = [op for op in ops if error(op).get("effect") != "did_not_run"]
+            kept = [result(op) or 0 for op in ran if not self.forgotten(op)]
+            is_exact = (
+                len(set(kept)) == len(kept) and all(1 <= it <= count for it in kept) and count <= len(ran)
+            )
             self.claim(
-                "a call runs once, unless it is told that it did not",
-                is_exact,
-                name,
-                count,
-                told,
-                limit=limit,
+                "a call runs once, unless it is told that it did not", is_exact, name, count, sorted(kept)
             )
 
     def legs(self, id: str) -> list[list]:
@@ -185,25 +237,16 @@ class Judge:
     def books(self) -> None:
         names = {it["name"]: name for name, it in self.state["hubs"].items()}
         for name, bank in self.state["banks"].items():
-            balances, nets, was_lost = Counter(), Counter(), self.lost(name, 0, math.inf)
+            balances, nets = Counter(), Counter()
             for number, line in enumerate(bank["lines"], 1):
                 balances[line["account"]] += line["amount"]
                 nets[names.get(line.get("escrow"))] += line["amount"]
                 self.claim(
                     "a statement has no gap, and adds up",
-                    (line["number"], line["balance"]) == (number, balances[line["account"]]),
+                    line["number"] == number and line["balance"] in (None, balances[line["account"]]),
                     name,
                     line,
                 )
-                if line["id"] and (not was_lost):
-                    self.claim(
-                        "M23: a mandate stays within its limit",
-                        abs(nets[names.get(line["escrow"])]) <= self.head["limit"],
-                        name,
-                        line,
-                    )
-                if not was_lost:
-                    self.claim("M16: no account is overdrawn", line["balance"] >= 0, name, line)
             for it in bank["balances"]:
                 self.claim(
                     "a statement has no gap, and adds up", it["balance"] == balances[it["account"]], name, it
@@ -245,6 +288,62 @@ class Judge:
                 id.startswith("return~") or re.sub(r"^request~\w+~|/\d+$", "", id) in asked,
                 lines,
             )
+
+    def overdrafts(self) -> None:
+        limit = self.joint({"t0": 0, "t1": math.inf})
+        for name, bank in self.state["banks"].items():
+            for lines in grouped(bank["lines"], "account"):
+                for line, balance in least_sums(lines):
+                    self.claim("M16: no account is overdrawn", balance >= 0, name, line, balance, limit=limit)
+            for lines in grouped([it for it in bank["lines"] if it["id"]], "escrow"):
+                for line, net in itertools.chain(least_sums(lines), least_sums(lines, -1)):
+                    is_within = net >= -self.head["limit"]
+                    self.claim("M23: a mandate stays within its limit", is_within, name, line, limit=limit)
+        for op in self.by_method["balance"]:
+            # While it recovers, a root shows what it has so far, and a reader nothing.
+            is_partial = op["vat"] == "ledger" and self.is_recovering(op)
+            if (it := result(op)) and not is_partial:
+                self.claim("no account is overdrawn", 0 <= it["held"] <= it["balance"], op, limit=limit)
+
+    def is_recovering(self, op: dict) -> bool:
+        own = (it for it in self.losses if it["kernel"] == op["kernel"])
+        return any(it["t0"] <= op["t1"] and op["t0"] <= it.get("t1", math.inf) for it in own)
+
+    def recovered_lines(self) -> None:
+        for name, bank in self.state["banks"].items():
+            gaps = [
+                (self.wall_ms(it["since"]) - 1000, self.wall_ms(it.get("t1", math.inf)) + 1000)
+                for it in self.lost(name, 0, math.inf)
+            ]
+            is_skewed = self.skewed(math.inf, name)
+            for line in (it for it in bank["lines"] if it["balance"] is None or "between" in it):
+                since, until = span_of(line)
+                has_cause = any(is_skewed or (start <= until and since <= end) for start, end in gaps)
+                self.claim("only a recovery leaves a line's balance or time unknown", has_cause, name, line)
+            last = {(it["id"], it.get("leg"), it["account"]): it for it in bank["lines"]}
+            for op in self.by_method["follow"]:
+                is_its = (op["kernel"], op["vat"]) == (name, "feed") and result(op)
+                for shown in result(op)["rows"] if is_its else []:
+                    line = last.get((shown["id"], shown.get("leg"), shown["account"]))
+                    if line and "between" not in shown:
+                        since, until = span_of(line)
+                        self.claim(
+                            "a line keeps its time, or has it within its span",
+                            since <= shown["at"] <= until,
+                            shown,
+                            line,
+                            limit=self.joint(op) or (is_skewed and "restored after its clock was wrong"),
+                        )
+
+    def items(self) -> None:
+        """The load's files have the default timeout."""
+        for name, hub in self.state["hubs"].items():
+            for it in hub["outcomes"]:
+                file = re.fullmatch(r"([^~]+)/\d+", it["id"])
+                if file and it.get("code") == "timed_out":
+                    by_steady_clock = 1000 * (self.state["t0"] - self.first_asked[file[1]])
+                    waited_ms = by_steady_clock if self.skewed(math.inf, name) else it["at"] - it["submitted"]
+                    self.claim("no item of a file times out early", waited_ms + 5 >= 60_000, name, it)
 
     def told(self) -> Iterator[tuple]:
         """Each answer that gives an outcome: the request, the ID, the outcome, and its legs."""
@@ -525,6 +624,22 @@ class Judge:
             limited[name, account] += 60 * bool(self.legs(id))
         for account, paid in limited.items():
             self.claim("an account keeps to its day's limit", paid <= 100, account, paid)
+        for op in self.by_method["controls"]:
+            if (it := result(op)) and not self.is_recovering(op):
+                (account,), name = op["args"], op["kernel"]
+                own = [it for it in self.state["banks"][name]["lines"] if it["account"] == account]
+                answered = [
+                    it
+                    for it in self.by_method["pay"]
+                    if it.get("story") == "limited"
+                    and (it["kernel"], it["args"][0]["account"]) == (name, account)
+                    and it["t1"] <= op["t0"]
+                    and (result(it) or {}).get("outcome") == "committed"
+                ]
+                most = -sum(min(it["amount"], 0) for it in own)
+                is_right = 60 * len(answered) <= it["paid_today"] <= most
+                limit = self.joint({"t0": 0, "t1": op["t1"]})
+                self.claim("`paid_today` is what was paid today", is_right, op, own, limit=limit)
 
     def statements(self) -> None:
         keys = "number", "amount", "balance", "id"
@@ -538,23 +653,30 @@ class Judge:
                     account,
                 )
         for op in self.by_method["balance_at"]:
-            if "result" in op["body"]:
-                (account, time), lines = op["args"], self.state["banks"][op["kernel"]]["lines"]
-                true = sum(it["amount"] for it in lines if it["account"] == account and it["at"] <= time)
-                lost = any(it["t0"] > op["t0"] for it in self.lost(op["kernel"], op["t0"] - 6, op["t1"]))
-                limit = (lost and "recovered lines have new times") or (
-                    self.skewed(math.inf, op["kernel"]) and "its clock was wrong at some time"
+            (account, time), name = op["args"], op["kernel"]
+            was_lost = self.lost(name, 0, math.inf)
+            if data(op).get("code") == "time_unknown":
+                has_cause = any(
+                    it["t0"] <= op["t1"] and time <= self.wall_ms(it.get("t1", math.inf)) for it in was_lost
                 )
                 self.claim(
-                    "`balance_at` is the balance after every line up to then",
-                    result(op) == true,
+                    "only a restore makes a past balance unknown",
+                    has_cause or (was_lost and self.skewed(op["t1"], name)),
                     op,
-                    true,
+                )
+            if "result" in op["body"]:
+                lines = [it for it in self.state["banks"][name]["lines"] if it["account"] == account]
+                least, most = balances_at(lines, time)
+                limit = self.joint(op | {"t0": op["t0"] - 60}) or (
+                    was_lost and self.skewed(math.inf, name) and "restored after its clock was wrong"
+                )
+                self.claim(
+                    "`balance_at` is the balance after the last line up to then",
+                    max(least, 0) <= result(op) <= most,
+                    op,
+                    (least, most),
                     limit=limit,
                 )
-        for op in self.by_method["balance"]:
-            if (it := result(op)) and not self.losses:
-                self.claim("no account is overdrawn", 0 <= it["held"] <= it["balance"], op)
 
     def windows(self) -> None:
         places, has_joint = defaultdict(list), self.joint({"t0": 0, "t1": math.inf})
@@ -639,7 +761,7 @@ class Judge:
                 set(),
                 [op for op in self.ops if op["kernel"] == name and op.get("body")],
             )
-            for op in (op for op in ops if op["vat"] == "feed"):
+            for op in (op for op in ops if op["vat"] == "feed" and op["method"] != "balance"):
                 if "last_shared" in data(op):
                     stored = [it for it in stored if it["number"] <= data(op)["last_shared"]]
                 stored += (result(op) or {"rows": []})["rows"]

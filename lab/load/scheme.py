@@ -1,4 +1,4 @@
-"""Sets up a directory, two hubs and three banks, runs the load, and reads what it left."""
+"""Sets up a directory, three hubs and three banks, runs the load, and reads what it left."""
 
 import itertools
 import threading
@@ -11,7 +11,8 @@ from record import ARGS, EVENTS, PATIENCE_S, ask, note, save
 
 
 def set_up() -> Scheme:
-    net = Scheme(("north", "south", "west"), ("centre", "spare"), LIMIT, **kernel_settings())
+    # West's hub is beside its bank, so its payments within that bank need a witness.
+    net = Scheme(("north", "south", "west"), ("centre", "spare", "west"), LIMIT, **kernel_settings())
     net.sent, net.paid, net.asked = [], [], []
     net.spare, net.moving = itertools.count(), threading.Lock()
     adopt_governors(net, "--directory", "registry/directory")
@@ -40,7 +41,7 @@ def set_up() -> Scheme:
                 it.ledger, "screen", {"hook": it.address.replace("/bank", "/screen"), "credits": [[100, 100]]}
             )
             it.feed = Ref(it.call(it.ledger, "reader"))
-        else:
+        if it in net.hubs:
             it.desk = Ref(it.call(it.escrow, "desk"))
             it.doomed = [
                 Ref(it.call(it.escrow, "teller", "north", [[TREASURY, TREASURY]])) for _ in range(12)
@@ -56,9 +57,16 @@ def set_up() -> Scheme:
     return net
 
 
+def files_at(hub: Kernel) -> dict:
+    sendings = (it for it in EVENTS if it.get("method") == "submit_file" and it["kernel"] == hub.name)
+    return {id: hub.call(hub.desk, "file", id) for id in {it["args"][0]["id"] for it in sendings}}
+
+
 def final_state(net: Scheme) -> dict:
     def is_quiet() -> bool:
-        busy = any(it.call(it.escrow, "unfinished")["rows"] for it in net.hubs)
+        # An item that waits to be tried again is in no list of settlements.
+        busy = any(file and not file["done"] for it in net.hubs for file in files_at(it).values())
+        busy = busy or any(it.call(it.escrow, "unfinished")["rows"] for it in net.hubs)
         return not busy and not any(
             it.call(it.bank, how, n)["rows"]
             for it in net.banks
@@ -87,21 +95,18 @@ def final_state(net: Scheme) -> dict:
         }.values():
             ask(it, "bank", "request", terms, last=True)
     for hub in net.hubs:
-        files = {
-            op["args"][0]["id"] for op in ops if op["method"] == "submit_file" and op["kernel"] == hub.name
-        }
         state["hubs"][hub.name] = found = {
             "outcomes": hub.rows(hub.escrow, "outcomes"),
             "name": hub.call(hub.escrow, "name"),
             "windows": [],
         }
-        found["files"] = {id: hub.call(hub.desk, "file", id) for id in files}
+        found["files"] = files_at(hub)
         until(lambda hub=hub: "result" in hub.ask(hub.hub, "window"), patience - now(), 2)
         if "result" not in (body := hub.ask(hub.hub, "window")):
             found["unavailable"] = body
             continue
         for it in net.banks:
-            it.call(it.bank, "join", hub.address)
+            it.call(it.bank, "join", hub.addresses["hub"])
         for number in range(1, body["result"]["number"] + 1):
             found["windows"].append(
                 hub.call(hub.hub, "window", number)

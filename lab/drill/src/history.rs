@@ -312,6 +312,9 @@ pub struct LedgerRecord {
     pub held: u64,
     /// Its statement, after the opening balances.
     pub entries: Vec<Entry>,
+    /// By its place in `entries`, the earliest and the latest time of each line that a recovery wrote.
+    #[serde(default)]
+    pub recovered: std::collections::BTreeMap<usize, (u64, u64)>,
     pub receipts: u64,
     pub holds: Vec<Entry>,
     pub notices: Vec<Notice>,

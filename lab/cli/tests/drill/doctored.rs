@@ -283,6 +283,22 @@ fn excuses_an_outage(
 }
 
 #[test]
+fn a_lost_disk_excuses_an_overdraft_only_if_the_lines_times_show_that_there_was_none() {
+    let is_overdrawn = |times: Option<[(u64, u64); 2]>| {
+        let report = judge(Kind::Swap, |it, op| {
+            it.wipe(&[op.legs[0].kernel]);
+            let (ledger, Entry(id, leg, account, _)) = (it.ledger(op, 0), entry(op, 0));
+            let first = ledger.entries.len();
+            ledger.entries.extend([-1 << 60, 1 << 60].map(|amount| Entry(id, leg, account, amount)));
+            ledger.recovered.extend((first..).zip(times.into_iter().flatten()));
+        });
+        report.violations.iter().any(|it| it.contains("an account was overdrawn"))
+    };
+    assert!(is_overdrawn(None) && is_overdrawn(Some([(5, 5), (6, 6)])));
+    assert!(!is_overdrawn(Some([(6, 6), (5, 5)])) && !is_overdrawn(Some([(1, 9), (6, 6)])));
+}
+
+#[test]
 fn only_another_clock_at_its_own_escrow_excuses_an_unmeasured_outage() {
     const ALL: &str = ", copy = 'all'";
     assert!(excuses_an_outage(3, ALL, Kind::Swap, true, [0, 0]));

@@ -72,17 +72,21 @@ pub fn check(run: &Run, findings: &mut Findings) {
     }
     // By account, the credits that its own ledger may have applied, and that every party has lost.
     let mut forgotten = Credits::default();
+    // The same, with those that a repeat has paid again since.
+    let mut once_forgotten = Credits::default();
     for (track, seen) in run.tracks.iter().zip(&seen) {
-        let may_be_undone = seen.decision != Some(Decision::Committed)
-            && !track.op.kind.calls_for_refund()
-            && run.faults.may_be_forgotten(track);
+        let may_be_undone = !track.op.kind.calls_for_refund() && run.faults.may_be_forgotten(track);
         for leg in track.op.legs.iter().filter(|leg| may_be_undone && run.faults.excuses(track, leg.kernel)) {
-            *forgotten.entry((leg.kernel, leg.ledger, leg.account)).or_default() +=
-                i128::from(leg.amount.max(0));
+            let (account, credit) = ((leg.kernel, leg.ledger, leg.account), i128::from(leg.amount.max(0)));
+            *once_forgotten.entry(account).or_default() += credit;
+            if seen.decision != Some(Decision::Committed) {
+                *forgotten.entry(account).or_default() += credit;
+            }
         }
     }
     for record in run.ledgers.values() {
         statement(run, record, &mut seen, &forgotten, findings);
+        running_balances(run, record, &once_forgotten, findings);
         holds(run, record, findings);
         let example = || format!("ledger {:?}: {:?}", (record.kernel, record.ledger), record.unrecovered);
         findings.require(
@@ -135,7 +139,6 @@ fn statement(
 ) {
     let (workload, here) = (&run.workload, (record.kernel, record.ledger));
     let mut balances = vec![i128::from(workload.opening_balance); workload.accounts_per_ledger as usize];
-    let is_unlimited = |account: u64| workload.has_hot_account() && (record.ledger, account) == (0, 0);
     for entry @ Entry(_, leg, account, amount) in &record.entries {
         let example = || format!("{entry:?} in ledger {here:?}");
         let belongs_here = |place: &usize| {
@@ -151,15 +154,11 @@ fn statement(
         }
         if let Some(balance) = balances.get_mut(*account as usize) {
             *balance += i128::from(*amount);
-            // A ledger is given its lost lines back escrow by escrow, so those may be out of order.
-            let is_recovered =
-                run.track(entry.0).is_some_and(|track| run.faults.excuses(track, record.kernel));
-            let is_fine = *balance >= 0 || *amount >= 0 || is_unlimited(*account) || is_recovered;
-            findings.require(is_fine, 2, "an account was overdrawn", example);
         }
     }
     let mut overdrafts = Vec::new();
-    for (account, balance) in (0..).zip(&balances).filter(|(account, it)| **it < 0 && !is_unlimited(*account))
+    for (account, balance) in
+        (0..).zip(&balances).filter(|(account, it)| **it < 0 && !is_unlimited(run, record, *account))
     {
         let credit = forgotten.get(&(record.kernel, record.ledger, account)).unwrap_or(&0);
         let example = || format!("account {account} in ledger {here:?} has {balance}");
@@ -171,6 +170,36 @@ fn statement(
     findings.require(record.conflicts == overdrafts, 2, "a ledger lists the wrong conflicts", example);
     let adds_up = record.balances.iter().map(|balance| i128::from(*balance)).eq(balances);
     findings.require(adds_up, 2, "balances differ from the statement", || format!("ledger {here:?}"));
+}
+
+fn is_unlimited(run: &Run, record: &LedgerRecord, account: u64) -> bool {
+    run.workload.has_hot_account() && (record.ledger, account) == (0, 0)
+}
+
+/// A recovery writes its lines escrow by escrow, so those go by their times. Where a time is in doubt, a credit comes first.
+fn in_first_order(record: &LedgerRecord) -> Vec<&Entry> {
+    let is_recovered = |place: &usize| record.recovered.contains_key(place);
+    let turn = |place: &usize| {
+        let is_debit = record.entries[*place].3 < 0;
+        record.recovered.get(place).map(|&(since, until)| (if is_debit { until } else { since }, is_debit))
+    };
+    let mut places = Vec::from_iter(0..record.entries.len());
+    for run in places.chunk_by_mut(|one, next| is_recovered(one) && is_recovered(next)) {
+        run.sort_by_key(turn);
+    }
+    places.into_iter().map(|place| &record.entries[place]).collect()
+}
+
+fn running_balances(run: &Run, record: &LedgerRecord, forgotten: &Credits, findings: &mut Findings) {
+    let here = (record.kernel, record.ledger);
+    let mut balances = HashMap::<u64, i128>::default();
+    for entry @ &Entry(_, _, account, amount) in in_first_order(record) {
+        let balance = balances.entry(account).or_insert(run.workload.opening_balance.into());
+        *balance += i128::from(amount);
+        let credit = forgotten.get(&(record.kernel, record.ledger, account)).unwrap_or(&0);
+        let is_fine = *balance + credit >= 0 || amount >= 0 || is_unlimited(run, record, account);
+        findings.require(is_fine, 2, "an account was overdrawn", || format!("{entry:?} in ledger {here:?}"));
+    }
 }
 
 fn holds(run: &Run, record: &LedgerRecord, findings: &mut Findings) {

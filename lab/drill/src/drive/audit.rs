@@ -196,7 +196,10 @@ async fn list<Row: DeserializeOwned>(client: &Client, target: Ref, method: &str)
     }
 }
 
-async fn entries(site: &Site, client: &Client, target: Ref, method: &str) -> Result<Vec<Entry>> {
+type Spans = std::collections::BTreeMap<usize, (u64, u64)>;
+
+/// With the times of those that have no balance.
+async fn entries(site: &Site, client: &Client, target: Ref, method: &str) -> Result<(Vec<Entry>, Spans)> {
     #[derive(Deserialize)]
     struct Row {
         /// An opening balance has none.
@@ -204,19 +207,26 @@ async fn entries(site: &Site, client: &Client, target: Ref, method: &str) -> Res
         leg: Option<usize>,
         account: u64,
         amount: i64,
+        balance: Option<i64>,
+        at: Option<u64>,
+        between: Option<(u64, u64)>,
     }
-    let mut entries = Vec::new();
+    let (mut entries, mut spans) = (Vec::new(), Spans::new());
     let mut openings = if method == "statement" { site.workload.accounts_per_ledger } else { 0 };
     for_each_row(client, target, method, ().into(), |row: Row| {
         match (&row.id, row.leg) {
             _ if openings > 0 => openings -= 1,
-            (Some(id), Some(leg)) => entries.push(Entry(site.operation(id)?, leg, row.account, row.amount)),
+            (Some(id), Some(leg)) => {
+                let span = row.between.or(row.at.zip(row.at)).filter(|_| row.balance.is_none());
+                spans.extend(span.map(|span| (entries.len(), span)));
+                entries.push(Entry(site.operation(id)?, leg, row.account, row.amount));
+            }
             _ => anyhow::bail!("a row of `{method}` names no leg"),
         }
         Ok(())
     })
     .await?;
-    Ok(entries)
+    Ok((entries, spans))
 }
 
 async fn records(site: &Site, kernel: usize) -> Result<()> {
@@ -295,14 +305,16 @@ async fn ledger(site: &Site, kernel: usize, ledger: usize, program: Program) -> 
         };
         for_each_row(client, book, "conflicts", ().into(), note).await?;
     }
+    let (statement, recovered) = entries(site, client, book, "statement").await?;
     site.record(Event::Ledger(Box::new(LedgerRecord {
         kernel,
         ledger,
         balances,
         held,
-        entries: entries(site, client, book, "statement").await?,
+        entries: statement,
+        recovered,
         receipts: read::<Summary>(client, book, "summary", &()).await?.receipts,
-        holds: entries(site, client, book, "holds").await?,
+        holds: entries(site, client, book, "holds").await?.0,
         notices: list(client, program.helper, "notices").await?,
         unrecovered: unrecovered(site, client, book).await?,
         conflicts,
