@@ -10,7 +10,10 @@
 
   B and C have the same memory, disks and clocks in both, and hear the same. So they go on in the second too, without the write. Only
   something outside both machines could tell them.
-- **With [four copies](../four-copies.md)** nothing is lost.
+- **With [four copies](../four-copies.md), or [two](../pairs.md),** nothing is lost.
+- **The part that was fixed:** A third copy that only lagged, and still heard the resumed one, used to serve beside it. Each link now counts its round trips, so any copy that has had two with it since the snapshot drops its
+  messages and tells it. That takes about 0.15 s under steady traffic, and up to 1.5 s between idle followers. The test is `a_copy_that_lags_but_was_in_touch_tells_a_resumed_one_before_the_two_can_serve`, seen to fail without the fix.
+  The third must now have been out of touch ever since the snapshot, as in the run above. If so, the second need only be slower to answer, and not dead.
 - **Not done:** A copy could doubt itself after any gap in its clock, or beside another's. That misses the run above, and with one machine dead,
   each pause of a second copy would stop the kernel until `copies force-join`.
 - **Test:** `known_issue_a_copy_that_is_resumed_from_a_snapshot_of_its_memory_helps_to_lose_a_record` in crates/copies/tests/copies/resuming.rs.

@@ -62,7 +62,7 @@ pub struct Spread {
 pub struct Options {
     pub program: Program,
     pub kernels: usize,
-    /// 1, 3 or 4.
+    /// From 1 to 4.
     pub copies: usize,
     pub limits: Limits,
     /// Where the kernels' directories go, to be kept. Without it, a temporary directory that is removed.

@@ -26,7 +26,7 @@ pub struct Args {
     /// In place of the file's seed.
     #[arg(long)]
     seed: Option<u64>,
-    /// 1, 3 or 4, in place of the file's.
+    /// From 1 to 4, in place of the file's.
     #[arg(long)]
     copies: Option<usize>,
     /// Save the history, the logs and the stores here.

@@ -95,7 +95,7 @@ pub fn network(workload: &Workload) -> Result<()> {
     top.require((1..=10_000_000).contains(&accounts), "accounts_per_ledger", "must be from 1 to 10 million")?;
     top.require(workload.opening_balance >= 0, "opening_balance", "must be zero or more")?;
     top.require(workload.outbox_limit != Some(0), "outbox_limit", "must be 1 or more")?;
-    top.require(matches!(workload.copies, 1 | 3 | 4), "copies", "must be 1, 3 or 4")?;
+    top.require(matches!(workload.copies, 1..=4), "copies", "must be from 1 to 4")?;
 
     if let Some(sites) = workload.sites {
         let table = Table::named(workload, "sites");
