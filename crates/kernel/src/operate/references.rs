@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use vatkeep_abi::Code;
 use vatkeep_wire::{Export, Name, Token};
 
 use super::{Closing, Deed, ReferenceId, refuse};
 use crate::{
     ClientValue, Kernel,
-    admin::{AdminError, CLOSED, ObjectInfo, Origin, OriginInfo, REOPENED, SHARED, SHARED_LOST},
+    admin::{AdminError, CLOSED, ObjectInfo, Origin, OriginInfo, REOPENED, SHARED, SHARED_LOST, UrlId},
     clients::ClientStep,
     graph::broken,
     state::{Kind, ObjectId, Slot},
@@ -123,15 +124,22 @@ impl Kernel {
     pub(super) fn introduce(&mut self, name: Name) -> Result<Token, AdminError> {
         self.check_open(name)?;
         let id = self.with_pairs(|pairs| pairs.take_handoff(name, None, false));
-        match self.breakage(id) {
-            Some(vatkeep_abi::Code::NoSuchObject) => {
-                return refuse(format!("kernel {} is not on the roster, or has no such object", name.home));
-            }
-            Some(code) => return refuse(broken(code).message),
-            None => {}
+        if let Some(code) = self.breakage(id) {
+            return refuse(self.why_not_imported(name, id, code));
         }
         let action = format!("import object {} of kernel {} as object {}", name.number, name.home, id.0);
         Ok(self.introduction(id, action))
+    }
+
+    /// This may repeat an import whose answer was lost, and nothing else would tell of the URL that it made.
+    fn why_not_imported(&mut self, name: Name, id: ObjectId, code: Code) -> String {
+        let why = match code {
+            Code::NoSuchObject => format!("kernel {} is not on the roster, or has no such object", name.home),
+            code => broken(code).message,
+        };
+        let Some(&token) = self.clients.rows().introductions.get(&id) else { return why };
+        let url = UrlId::of(token);
+        format!("{why}; the URL from an earlier import stays pinned until `vatkeep url revoke {url}`")
     }
 
     /// The object's one URL of this kind. Making that is recorded as `action`.

@@ -195,9 +195,7 @@ impl World {
             Finish::DONE
         });
         for (kernel, name) in std::mem::take(&mut self.operator.unanswered_imports) {
-            if let Ok(Answer::Url(token)) = self.try_admin(kernel, Command::Import { name }) {
-                self.ask(kernel, Request::Revoke(token));
-            }
+            self.undo_import(kernel, name);
         }
         for url in self.operator.pinned.clone() {
             self.submit(url.kernel, Request::Revoke(url.token), |_, _, _| {});

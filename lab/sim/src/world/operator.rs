@@ -243,6 +243,19 @@ impl World {
         });
     }
 
+    /// Repeats an import whose answer was lost, and revokes the URL that the kernel gives or names.
+    pub fn undo_import(&mut self, kernel: usize, name: Name) {
+        match self.try_admin(kernel, Command::Import { name }) {
+            Ok(Answer::Url(token)) => _ = self.ask(kernel, Request::Revoke(token)),
+            Ok(other) => panic!("an import was answered with {other:?}"),
+            Err(refusal) => {
+                let Some((_, id)) = refusal.0.split_once("`vatkeep url revoke ") else { return };
+                let id = id.trim_end_matches('`').parse().expect("the advice ends with a URL's ID");
+                self.admin(kernel, Command::RevokeUrl { id });
+            }
+        }
+    }
+
     pub(crate) fn note_pin(&mut self, url: Url) {
         self.operator.pinned.push(url);
     }

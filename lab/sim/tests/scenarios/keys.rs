@@ -9,7 +9,7 @@ use vatkeep_kernel::{
     admin::{Answer, Command},
 };
 
-use crate::{Limits, Setup, Task, World, with_limits};
+use crate::{Limits, Setup, Task, Vat, World, with_limits};
 
 fn outcome(reply: Reply) -> ClientOutcome {
     let Reply::Outcome(outcome) = reply else { panic!("{reply:?} is no outcome") };
@@ -72,17 +72,29 @@ fn a_key_holds_until_it_expires_and_then_its_call_runs_again() {
 }
 
 #[test]
-#[should_panic = "a URL that no one has"]
-fn known_issue_an_import_that_loses_its_answer_leaves_a_pinned_url() {
-    let (mut world, [home, taker]) = World::of(1);
-    let share = Command::Share { url: world.root(home).token };
-    let Answer::Name(name) = world.admin(home.kernel, share) else { panic!("it has no name") };
-    let before = world.rows(taker.kernel).urls;
-    let _lost = world.admin(taker.kernel, Command::Import { name });
-    world.order_termination(home);
-    world.run_until_quiet();
+fn an_import_that_lost_its_answer_can_be_undone_after_its_object_has_broken() {
+    let breaks: [fn(&mut World, Vat, Vat); 3] = [
+        |world, home, _| world.order_termination(home),
+        |world, home, taker| world.order_retirement(taker.kernel, home.kernel),
+        |world, home, _| {
+            world.wipe(home.kernel);
+            world.start(home.kernel);
+        },
+    ];
+    for break_it in breaks {
+        let (mut world, [home, taker]) = World::of(1);
+        let share = Command::Share { url: world.root(home).token };
+        let Answer::Name(name) = world.admin(home.kernel, share) else { panic!("it has no name") };
+        let before = world.rows(taker.kernel).objects;
+        let _lost = world.admin(taker.kernel, Command::Import { name });
+        world.run_until_quiet();
+        break_it(&mut world, home, taker);
+        world.run_for_ms(120_000);
+        assert!(world.try_admin(taker.kernel, Command::Import { name }).is_err());
 
-    let is_given = world.try_admin(taker.kernel, Command::Import { name }).is_ok();
+        world.undo_import(taker.kernel, name);
+        world.run_until_quiet();
 
-    assert_eq!(world.rows(taker.kernel).urls, before + u64::from(is_given), "a URL that no one has");
+        assert_eq!(world.rows(taker.kernel).objects, before);
+    }
 }
