@@ -9,9 +9,12 @@ use crate::{
     Busy, Shortage,
     graph::Way,
     limits::{PEER_GROWTH_ENTRIES, SHORT_ENTRIES},
-    state::PairId,
+    state::{PairId, VatId},
     waits::Reason,
 };
+
+/// A link that is cut in silence still counts as up for 0.9 s, with the default settings.
+const SILENT_CUT_US: u64 = 1_500_000;
 
 impl Policy<'_> {
     pub fn admit_new_rows(&self) -> Result<(), Busy> {
@@ -30,10 +33,25 @@ impl Policy<'_> {
             "calls are coming faster than the kernel can run them"
         } else if self.would_pile_up(way) {
             "the vat has a long queue, and checkpoints are too far behind to store more"
+        } else if self.would_starve_queues() {
+            "checkpoints are too far behind for the calls that have been taken"
         } else {
             return Ok(());
         };
         Err(Busy::new(Shortage::Overload, text))
+    }
+
+    /// Turns are shared by time, but a kernel that stalls is short of bytes. New calls would take those from the ones that it
+    /// has stored, however thinly these are spread over vats. A vat whose queue is its own doing does not count.
+    fn would_starve_queues(&self) -> bool {
+        let now_us = self.clock.now.steady_us;
+        let is_held_up = |id: VatId| {
+            let is_halted = self.waits.parked(id).is_some_and(Reason::may_never_end);
+            !(is_halted || self.vats[id].is_slow() || self.vats[id].is_throttled(now_us))
+        };
+        let held_up = self.vats.by_name.values().filter(|id| is_held_up(**id));
+        self.log.has_stalled_lately(now_us)
+            && held_up.map(|id| self.vats[*id].queue().entries).sum::<u64>() > SHORT_ENTRIES
     }
 
     fn refuse_if_stopped(&self, way: Way) -> Result<(), Busy> {
@@ -58,7 +76,8 @@ impl Policy<'_> {
     pub fn is_peer_swamped(&self, id: PairId, pressure: &mut OutboxPressure) -> bool {
         let (pair, now_us) = (&self.peers[id], self.clock.now.steady_us);
         let waited_us = self.oldest_entry_ms(id).unwrap_or(0) * 1000;
-        let refuses = pressure.refuses(now_us, pair, waited_us) || pair.outbox_growth() > PEER_GROWTH_ENTRIES;
+        let is_stuck = pair.outbox_growth() > PEER_GROWTH_ENTRIES && waited_us > SILENT_CUT_US;
+        let refuses = pressure.refuses(now_us, pair, waited_us) || is_stuck;
         if refuses {
             pair.refused_at_us.set(Some(now_us));
         }

@@ -294,3 +294,45 @@ fn sends_that_waited_for_a_local_promise_fill_no_more_than_an_overdraft() {
         sends.iter().filter(|send| world.outcome(**send) == rejected(Code::OutboxFull, Effect::DidNotRun));
     assert_eq!(refused.count() + world.deliveries(object).len(), 100);
 }
+
+/// Until the link is closed, such a peer looks like one that is connected and takes nothing.
+#[test]
+fn a_silent_cut_does_not_refuse_what_an_outbox_has_room_for() {
+    let (mut world, [a, b]) = World::with_setup(1, large(Limits::default()));
+    let ledger = world.share_object(b, a);
+    world.run_until_quiet();
+    world.cut(a.kernel, b.kernel);
+
+    for _ in 0..8 {
+        world.crank(a, move |vat| {
+            let ledger = vat.get(ledger);
+            (0..10_000).for_each(|_| _ = vat.notify(ledger, "pay", &[], Task::Nothing));
+        });
+    }
+
+    let peer = world.peer(a.kernel, b.kernel).unwrap();
+    assert_eq!(peer.outbox_entries, 80_000, "{peer:?}");
+}
+
+#[test]
+#[should_panic = "it was refused"]
+fn known_issue_an_outbox_with_a_few_long_calls_is_refused_because_of_another() {
+    let limits = Limits { kernel_outbox_bytes: 8 << 20, ..Limits::default() };
+    let (mut world, [a, away, near]) = World::with_setup(1, large(limits));
+    let [full, short] = [away, near].map(|peer| world.share_object(peer, a));
+    world.isolate(a.kernel);
+    let send_long = |world: &mut World, target| {
+        world.crank(a, move |vat| {
+            let target = vat.get(target);
+            vat.padding = 900_000;
+            vat.notify(target, "long", &[], Task::Nothing);
+            vat.padding = 0;
+        })
+    };
+    (0..10).for_each(|_| send_long(&mut world, full));
+
+    (0..3).for_each(|_| send_long(&mut world, short));
+
+    let entries = world.peer(a.kernel, near.kernel).unwrap().outbox_entries;
+    assert!(entries >= 3, "it was refused with {entries} entries");
+}
