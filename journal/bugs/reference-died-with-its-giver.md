@@ -9,3 +9,5 @@
   No further attempt was made. The giver can add the taker and hand the object over while it is cut off from the home. All that the home and its members then see is the same as if there were no taker,
   and in that case the object must be collected. Only hearing kernels that are off the roster could tell the two apart, and such a kernel may be silent for any time.
 - **Test:** `an_object_outlives_its_giver_until_its_home_has_added_the_taker` in lab/sim/tests/scenarios/handoff.rs. It was seen to fail without the fix.
+- **Later:** Such a reference now breaks as `PeerRetired`, if its taker has retired the giver too (`a_reference_that_dies_with_its_retired_giver_says_so`).
+  An answer with no roster, as 0.6 gives, now counts as silence (`an_answer_to_a_canvass_that_has_no_roster_counts_as_silence` in nonsense.rs).

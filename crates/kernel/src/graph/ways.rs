@@ -25,7 +25,7 @@ pub(crate) fn broken(code: Code) -> Rejection {
         Code::Revoked => "the object was revoked",
         Code::VatTerminated => "the object's vat was terminated",
         Code::PeerRestarted { .. } => "the incarnation that this belonged to has ended",
-        Code::PeerRetired => "the peer that this belonged to was retired",
+        Code::PeerRetired => "the peer that this belonged to, or came from, was retired",
         _ => "the reference names no object",
     };
     Rejection::new(code, Effect::DidNotRun, text)

@@ -245,7 +245,9 @@ impl PairStep<'_> {
     pub(super) fn take_answer(&mut self, pair: PairId, answered: u64, heard: &[Party]) {
         let (party, known) = (self.peers[pair].party(), self.peers.by_id.len());
         for (behalf, key) in Vec::from_iter(self.peers.canvass.questions_to(party.id)) {
-            if key != Some((pair, answered)) {
+            // Without its sender's roster, an answer could hide a stranger. The next connection asks again.
+            let is_whole = behalf.is_some() || heard.iter().any(|it| it.incarnation == LISTED);
+            if key != Some((pair, answered)) || !is_whole {
                 continue;
             }
             if behalf.is_none() {

@@ -6,10 +6,10 @@
 //! believed becomes an import again, under the same ID, if its name comes again once the home is.
 
 use vatkeep_abi::Code;
-use vatkeep_wire::{Export, Name};
+use vatkeep_wire::{Export, Name, trace::Party};
 
 use super::PairStep;
-use crate::state::{Kind, ObjectId, PairId, Standing, Stray};
+use crate::state::{Import, Kind, ObjectId, PairId, Standing, Stray};
 
 impl PairStep<'_> {
     pub(crate) fn import_name(&self, pair: PairId, Export { number, tag }: Export) -> Name {
@@ -44,9 +44,17 @@ impl PairStep<'_> {
     pub(super) fn stray(&mut self, name: Name, code: Code) -> ObjectId {
         self.find_stray(name).map(|(id, _)| id).unwrap_or_else(|| {
             let id = self.new_object(Kind::Broken(code));
+            self.graph.object_mut(id).former = self.last_import_of(name).map(Box::new);
             self.list_stray(id, Stray { name, is_refuted: false });
             id
         })
+    }
+
+    /// What the name was last imported as, if it can have been.
+    fn last_import_of(&self, Name { home, incarnation, number, tag }: Name) -> Option<Import> {
+        let place =
+            self.peers.pairs.iter().rposition(|pair| pair.party() == Party { id: home, incarnation })?;
+        Some(Import { pair: PairId(place as u32), export: Export { number, tag }, gone: None })
     }
 
     /// Takes an import out of its table, and makes it a stray. Its pair has ended, or its home does not know it.
@@ -57,7 +65,9 @@ impl PairStep<'_> {
             _ => Code::NoSuchObject,
         };
         let code = self.breakage(id).unwrap_or(cause);
-        self.graph.object_mut(id).kind = Kind::Broken(code);
+        let object = self.graph.object_mut(id);
+        object.former = object.import().map(Box::new);
+        object.kind = Kind::Broken(code);
         self.fire_watches(id, code);
         self.list_stray(
             id,

@@ -19,7 +19,7 @@ use vatkeep_wire::{Entry, Export, Name, trace::Party};
 use super::{PairRows, PairStep};
 use crate::{
     graph::By,
-    state::{Claim, ExportRow, Import, Kind, ObjectId, PairId, Unconfirmed},
+    state::{Claim, ExportRow, Import, Kind, ObjectId, PairId, Standing, Unconfirmed},
 };
 
 pub(super) const RECENT_NAMES: usize = 32;
@@ -166,7 +166,8 @@ impl PairStep<'_> {
         let kind = Kind::Import(Import { pair, export, gone: None });
         let id = match self.take_back_stray(self.import_name(pair, export)) {
             Some(id) => {
-                self.graph.object_mut(id).kind = kind;
+                let object = self.graph.object_mut(id);
+                (object.kind, object.former) = (kind, None);
                 id
             }
             None => self.new_object(kind),
@@ -295,6 +296,11 @@ impl PairStep<'_> {
             && let Some(&Kind::Import(import)) =
                 self.graph.objects().get(&claim.import).map(|object| &object.kind)
         {
+            // The giver's pin should have kept the object, so if the giver was retired, that is why it is gone.
+            let retired = Standing::Ended(Code::PeerRetired);
+            if claim.giver.is_some_and(|(giver, _)| self.peers[giver].row.standing == retired) {
+                self.break_import(claim.import, Code::PeerRetired);
+            }
             self.set_adrift(pair, import.export);
         }
     }

@@ -245,7 +245,10 @@ impl Oracle {
         match code {
             Code::Revoked => object.revoked || self.predates_rollback(id),
             Code::VatTerminated => self.doomed.contains(&object.vat),
-            Code::PeerRetired => self.severance.may_be_retired(id, self.home(id), holder),
+            Code::PeerRetired => {
+                self.severance.may_be_retired(id, self.home(id), holder)
+                    || self.severance.may_have_lost_its_giver(id, self.home(id), holder)
+            }
             Code::PeerRestarted { state_lost: true } => {
                 object.revoked || self.doomed.contains(&object.vat) || self.may_meet_lost_state(id)
             }

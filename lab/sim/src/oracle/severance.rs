@@ -75,6 +75,14 @@ impl Severance {
             .any(|&(kernel, peer)| peer == home && may_hold(kernel) || kernel == home && may_hold(peer))
     }
 
+    /// Whether a kernel that can have handed it on has parted both with `home` and with the holder.
+    pub fn may_have_lost_its_giver(&self, id: Id, home: usize, holder: Option<usize>) -> bool {
+        let has_parted = |a, b| self.retired.contains(&(a, b)) || self.retired.contains(&(b, a));
+        self.kernels(id)
+            .into_iter()
+            .any(|giver| has_parted(home, giver) && self.may_be_retired(id, giver, holder))
+    }
+
     pub fn may_meet_an_outcast(&self, id: Id) -> bool {
         !self.outcasts.is_empty() && !self.kernels(id).is_disjoint(&self.outcasts)
     }

@@ -202,6 +202,10 @@ impl<'a> Crank<'a> {
         self.stage.add_script(script)
     }
 
+    pub fn fingerprint(&mut self, reference: Ref) -> u64 {
+        sure(self.host.fingerprint(reference.handle))
+    }
+
     pub fn vat_of(&self, object: Ref) -> Vat {
         self.stage.oracle.object(object.id()).vat
     }

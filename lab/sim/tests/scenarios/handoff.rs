@@ -689,7 +689,10 @@ fn a_lost_peers_holds_end_though_a_member_loses_power_before_it_answers() {
     assert!(world.run_until(30_000, |world| world.rows(home.kernel).in_flight == 0));
 }
 
-fn lose_a_giver_before_the_home_adds_the_taker<const KERNELS: usize>(is_retired: bool) {
+/// Returns what becomes of the taker's call.
+fn lose_a_giver_before_the_home_adds_the_taker<const KERNELS: usize>(
+    is_retired: bool,
+) -> Option<Result<(), (Code, Effect)>> {
     let (mut world, vats): (_, [_; KERNELS]) = World::of(1);
     let (home, giver, taker) = (vats[0], vats[1], vats[2]);
     let (object, root) = (world.share_object(home, giver), world.introduce(taker, giver));
@@ -721,11 +724,12 @@ fn lose_a_giver_before_the_home_adds_the_taker<const KERNELS: usize>(is_retired:
     world.leave_off_roster(home.kernel, None);
     world.run_for_ms(60_000);
 
-    assert_eq!(ping(&mut world, taker, object), FULFILLED, "the reference died");
+    let outcome = ping(&mut world, taker, object);
     for kernel in (0..KERNELS).filter(|kernel| !is_retired || *kernel != giver.kernel) {
         let jobs = world.status(kernel).expect("it runs").jobs;
         assert!(jobs.is_empty(), "{jobs:?}");
     }
+    outcome
 }
 
 #[test]
@@ -750,12 +754,35 @@ fn what_a_lost_hub_held_is_collected_though_its_spokes_do_not_list_each_other() 
 
 #[test]
 fn an_object_outlives_its_giver_until_its_home_has_added_the_taker() {
-    lose_a_giver_before_the_home_adds_the_taker::<3>(false);
-    lose_a_giver_before_the_home_adds_the_taker::<4>(true);
+    assert_eq!(lose_a_giver_before_the_home_adds_the_taker::<3>(false), FULFILLED);
+    assert_eq!(lose_a_giver_before_the_home_adds_the_taker::<4>(true), FULFILLED);
+}
+
+#[test]
+fn a_reference_that_dies_with_its_retired_giver_says_so() {
+    let outcome = lose_a_giver_before_the_home_adds_the_taker::<3>(true);
+
+    assert_eq!(outcome, rejected(Code::PeerRetired, Effect::DidNotRun));
+}
+
+#[test]
+#[should_panic = "the holds stay"]
+fn known_issue_a_lost_givers_holds_stay_while_a_kernel_lists_a_home_that_never_adds_it() {
+    let (mut world, [home, giver, stranger]) = World::of(1);
+    retire_rogue(&mut world);
+    world.leave_off_roster(home.kernel, Some(stranger.kernel));
+    world.share_object(home, giver);
+
+    world.kill(giver.kernel);
+    world.order_new_incarnation(giver.kernel);
+    world.start(giver.kernel);
+    world.run_for_ms(300_000);
+
+    assert_eq!(world.rows(home.kernel).in_flight, 0, "the holds stay");
 }
 
 #[test]
 #[should_panic = "the reference died"]
 fn known_issue_a_reference_dies_if_its_home_retires_the_only_member_that_lists_its_taker() {
-    lose_a_giver_before_the_home_adds_the_taker::<3>(true);
+    assert_eq!(lose_a_giver_before_the_home_adds_the_taker::<3>(true), FULFILLED, "the reference died");
 }

@@ -52,11 +52,22 @@ pub(crate) struct Object {
     pub born: u32,
     watched: bool,
     pub kind: Kind,
+    /// What a [stray](Stray) was as an import, for its fingerprint. Rows of 0.7 end before it.
+    #[serde(deserialize_with = "super::unless_ended", skip_serializing_if = "Option::is_none")]
+    pub former: Option<Box<Import>>,
 }
 
 impl Object {
     pub fn new(born: u32, kind: Kind) -> Self {
-        Self { holds: Holds::default(), exports: 0, born, watched: false, kind }
+        Self { holds: Holds::default(), exports: 0, born, watched: false, kind, former: None }
+    }
+
+    /// The import that it is, or was until it broke.
+    pub fn import(&self) -> Option<Import> {
+        match self.kind {
+            Kind::Import(import) => Some(import),
+            _ => self.former.as_deref().copied(),
+        }
     }
 }
 

@@ -310,9 +310,7 @@ impl<G: Ground> Host for Crank<'_, G> {
         self.charge(0)?;
         let (id, import) = match *self.draft.entry(handle)? {
             (Slot::Promise(id), _) => (id.0, None),
-            (Slot::Object(id), Change::None) if let Kind::Import(import) = *self.ground.kind(id)? => {
-                (id.0, Some(import))
-            }
+            (Slot::Object(id), Change::None) => (id.0, self.ground.import(id)?),
             (Slot::Object(id), _) => (id.0, None),
         };
         let id = self.ground.lasting_id(id)?;

@@ -293,6 +293,16 @@ impl Ground for View<'_> {
         Ok(&read.inspect_err(|_| self.is_stumped = true)?.expect("what a crank has been given exists").kind)
     }
 
+    /// Only the kernel looks up what a broken one was.
+    fn import(&mut self, id: ObjectId) -> Result<Option<crate::state::Import>, Cold> {
+        let (import, is_broken) = match *self.kind(id)? {
+            Kind::Import(import) => (Some(import), false),
+            ref kind => (None, matches!(kind, Kind::Broken(_))),
+        };
+        self.stumped_if(is_broken)?;
+        Ok(import)
+    }
+
     /// Only the kernel knows what becomes of a promise that an earlier crank has made or resolved.
     fn promise(&mut self, id: PromiseId) -> Result<Option<&PromiseState>, Cold> {
         self.stumped_if(id.0 >= FIRST_PASSING_ID || self.overlay.resolved.contains_key(&id))?;

@@ -1,0 +1,57 @@
+//! A vat knows a reference by its fingerprint for as long as it is equal to itself.
+
+use crate::*;
+
+fn fingerprint(world: &mut World, vat: Vat, id: Id) -> u64 {
+    world.crank(vat, move |vat| {
+        let reference = vat.get(id);
+        vat.fingerprint(reference)
+    })
+}
+
+#[test]
+fn a_fingerprint_outlasts_every_kind_of_break_and_a_restart() {
+    let breaks: [fn(&mut World, Vat, Vat); 4] = [
+        |world, home, _| world.order_termination(home),
+        |world, home, holder| world.order_retirement(holder.kernel, home.kernel),
+        |world, home, _| {
+            world.wipe(home.kernel);
+            world.start(home.kernel);
+        },
+        |world, _, holder| {
+            world.kill(holder.kernel);
+            world.order_new_incarnation(holder.kernel);
+            world.start(holder.kernel);
+        },
+    ];
+    for (break_it, cores) in breaks.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+        let (mut world, [home, holder]) = World::with_setup(1, Setup { cores, ..Setup::default() });
+        let object = world.share_object(home, holder);
+        let before = fingerprint(&mut world, holder, object);
+
+        break_it(&mut world, home, holder);
+        assert_ne!(ping(&mut world, holder, object), FULFILLED);
+        world.run_until_quiet();
+        let broken = fingerprint(&mut world, holder, object);
+        world.lose_power_and_recover(holder.kernel);
+
+        assert_eq!([broken, fingerprint(&mut world, holder, object)], [before; 2]);
+    }
+}
+
+#[test]
+fn a_broken_reference_that_is_dropped_and_comes_again_has_its_old_fingerprint() {
+    let (mut world, [home, holder, giver]) = World::of(1);
+    let (object, root) = (world.share_object(home, giver), world.introduce(holder, giver));
+    give(&mut world, giver, root, object);
+    world.run_until_settled();
+    let before = fingerprint(&mut world, holder, object);
+    world.order_retirement(holder.kernel, home.kernel);
+    world.forget(holder, object);
+    world.run_for_ms(1000);
+
+    give(&mut world, giver, root, object);
+    world.run_for_ms(1000);
+
+    assert_eq!(fingerprint(&mut world, holder, object), before);
+}
