@@ -107,6 +107,9 @@ impl Engine {
             actions: VecDeque::new(),
             counters: Counters::default(),
         };
+        if options.is_only_copy {
+            engine.kernel.doubt_store();
+        }
         if options.is_only_copy || !options.has_stayed_up {
             engine.begin_muster();
         }

@@ -65,6 +65,7 @@ impl PairStep<'_> {
         if self.peers.live(peer) == Some(id) {
             self.disconnect(peer);
         }
+        self.end_wait_for_rumour(peer);
         self.mail.vats.push_back(ToVats::Heard(id));
         self.save_acknowledgement(id);
         self.pair_mut(id).row.standing = Standing::Ended(code);

@@ -68,7 +68,7 @@ impl Pair {
     }
 }
 
-pub(super) fn expired() -> Rejection {
+pub(crate) fn expired() -> Rejection {
     Rejection::new(Code::Overdue, Effect::DidNotRun, "the call expired before it had left")
 }
 

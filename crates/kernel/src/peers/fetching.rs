@@ -22,6 +22,7 @@ impl PairStep<'_> {
         vat.and_then(|vat| self.policy().holds_back(vat, Source::Peer(pair)))
             .or_else(|| self.past_its_bounds(pair, entry))
             .or_else(|| self.lack_of_room(pair, entry))
+            .or_else(|| self.would_overtake_calls_by_name(pair, entry).then_some(Reason::Rumour))
     }
 
     /// A probe for the entries behind one that has missed. `rest` is what follows it in its batch.

@@ -58,7 +58,7 @@ use crate::{
 
 pub(crate) use account::ANSWERS_SHARE;
 pub(crate) use doubt::is_loss;
-pub(crate) use expiry::LEAST_PATIENCE_MS;
+pub(crate) use expiry::{LEAST_PATIENCE_MS, expired};
 pub(crate) use inbound::Head;
 pub(crate) use outbox::MAX_ENTRY_BYTES;
 pub(crate) use reconcile::Tally;
@@ -369,8 +369,9 @@ impl PairStep<'_> {
         self.db.pairs.slice(&PairId(0), usize::MAX, |id, SavedPair { row, given }| {
             self.mail.kernel.extend(given.clone().map(|given| ToKernel::Given(row.peer, given)));
             let mut pair = Pair::new(row.clone(), &mut peers.by_id);
-            // If the disk was rolled back, a history that it has lost may have sent any of them.
-            if std::mem::take(&mut pair.row.open) || !pair.has_ended() {
+            // If the disk was rolled back, a history that it has lost may have sent any of them. For a pair that has
+            // never been met, see `doubt_rumours`.
+            if std::mem::take(&mut pair.row.open) || row.standing == Standing::Live {
                 pair.row.left = pair.row.sent;
             }
             let peer = peers.by_id.entry(row.peer).or_default();
@@ -387,6 +388,12 @@ impl PairStep<'_> {
         for (pair, id) in peers.pairs.iter_mut().zip(0..).filter(|(pair, _)| pair.outbox().entries > 0) {
             let first = self.db.outbox.get(&(PairId(id), pair.row.first_chunk));
             pair.oldest = first.expect("unacknowledged entries are stored").made;
+            pair.has_messages = true;
+        }
+        // No row says whether calls by name wait in a pair. If any do, it is the one that they would join now.
+        for id in peers.by_id.values().filter_map(|peer| peer.pairs().next()) {
+            let pair = &mut peers.pairs[id.0 as usize];
+            pair.has_calls_by_name = !pair.is_live() && pair.row.awaited > 0;
         }
         for id in (0..self.peers.pairs.len() as u32).map(PairId) {
             self.mend_wrapped_count(id);

@@ -2,17 +2,19 @@
 //!
 //! Until a member has been met, calls by name share the stream of the first incarnation that anyone names. If another
 //! answers, those that cannot have left join the live pair, with the calls that are pipelined on them. That goes ahead of
-//! all that is put off, so nothing overtakes them. After a restart, the rest fail with their pair.
+//! all that is put off, so nothing overtakes them. A restart in the middle fails the rest with their pair.
 
 use vatkeep_abi::{Code, Moment};
-use vatkeep_wire::{Entry, Payload, Question, Reference, ReplyTo, Target};
+use vatkeep_wire::{Entry, KernelId, Payload, Question, Reference, ReplyTo, Target};
 
 use super::{PairStep, expiry::expired, handshake::STATE_LOST, outbound::Sequel};
 use crate::{
     Lookup,
     graph::target_rejected_as,
     mail::FollowUp,
+    schedule::Source,
     state::{Decider, Message, PairId, PromiseId, Slot, Standing},
+    waits::Reason,
 };
 
 pub(super) struct Readdressing {
@@ -42,6 +44,26 @@ impl PairStep<'_> {
                 has_moved: Lookup::default(),
             });
             self.follow_up(FollowUp::Sequels);
+        }
+    }
+
+    /// Whether the answer to this entry would get ahead of calls that are about to move into its pair. Two kernels cannot
+    /// wait for each other so: one that waits has no call ahead of its challenge.
+    #[inline]
+    pub(super) fn would_overtake_calls_by_name(&self, id: PairId, entry: &Entry<'_>) -> bool {
+        let pair = &self.peers[id];
+        !pair.has_messages
+            && matches!(entry, Entry::Call { .. } | Entry::CallGrant { .. })
+            && self.peers.present(pair.row.peer) != Some(id)
+    }
+
+    /// A pair with this member has ended, so its streams wait for no rumour.
+    pub(super) fn end_wait_for_rumour(&mut self, member: KernelId) {
+        let is_its = |source| matches!(source, Source::Peer(id) if self.peers[id].row.peer == member);
+        let waiting =
+            self.waits.blocked().filter(|(source, reason)| *reason == Reason::Rumour && is_its(*source));
+        for (source, _) in Vec::from_iter(waiting) {
+            self.waits.unblock(source);
         }
     }
 

@@ -178,6 +178,11 @@ impl Kernel {
         self.with_history(|history| history.greet_every_member());
     }
 
+    /// For after a boot at which no other copy could have shown that the store had gone back in time.
+    pub fn doubt_store(&mut self) {
+        self.with_pairs(|pairs| pairs.doubt_rumours());
+    }
+
     /// A copied store of the peer has reserved this kernel, in the handshake of these hellos.
     pub fn open_contest(
         &mut self,

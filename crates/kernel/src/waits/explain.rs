@@ -38,6 +38,7 @@ fn cause(reason: Reason, vats: &Vats) -> String {
         Reason::Rows => "a read from the disk",
         Reason::Module => "its module to be compiled",
         Reason::Aside => "a long crank of its own",
+        Reason::Rumour => "it to show that its incarnation is the latest",
         Reason::Host { .. } => "this machine to be able to run it",
         Reason::Throttle { .. } => "the end of a throttle, since it passed a limit or flooded a queue",
         Reason::Room { bytes } | Reason::RoomForAnswer { bytes, .. } => {

@@ -60,6 +60,8 @@ pub(crate) enum Reason {
     },
     /// The peer has yet to acknowledge too many answers.
     Debt,
+    /// The peer has yet to refute the rumour of a later incarnation, for which calls by name wait.
+    Rumour,
     /// What it has sent would flood a stream, until a peer has run that.
     Pace,
     Checkpoint,

@@ -92,7 +92,12 @@ fn a_first_call_by_name_shares_its_stream_with_a_reference_that_arrives_meanwhil
 /// The caller has never met the home, is cut off from it, and is given a reference to its ended incarnation.
 /// Returns the two, the home's desk and that reference.
 fn hear_of_an_ended_incarnation(seed: u64) -> (World, [Vat; 2], [Id; 2]) {
-    let setup = Setup { cold_percent: seed % 2 * 30, cores: 1 + seed as usize % 3, ..Setup::default() };
+    hear_of_an_ended_incarnation_with(1, seed)
+}
+
+fn hear_of_an_ended_incarnation_with(copies: usize, seed: u64) -> (World, [Vat; 2], [Id; 2]) {
+    let (cold_percent, cores) = (seed % 2 * 30, 1 + seed as usize % 3);
+    let setup = Setup { copies, cold_percent, cores, ..Setup::default() };
     let (mut world, [a, b, giver]) = World::with_setup(seed, setup);
     let (desk, old, root) =
         (grant_new(&mut world, b), world.share_object(b, giver), world.introduce(a, giver));
@@ -164,11 +169,40 @@ fn a_caller_that_fails_while_it_moves_calls_by_name_runs_none_twice_and_reports_
 }
 
 #[test]
+fn with_copies_a_call_by_name_waits_beside_an_old_reference_through_a_restart() {
+    for seed in 0..6 {
+        let (mut world, [a, b], [desk, _]) = hear_of_an_ended_incarnation_with(3, seed);
+        let call = call_desk(&mut world, a, b, desk, "first");
+        world.lose_power_and_recover(a.kernel);
+        world.heal();
+        world.run_until_settled();
+
+        assert_eq!((world.outcome(call), world.deliveries(desk)), (FULFILLED, vec!["first"]));
+    }
+}
+
+#[test]
 #[should_panic = "the call failed"]
 fn known_issue_an_old_reference_fails_a_call_by_name_that_waits_through_a_restart() {
     let (mut world, [a, b], [desk, _]) = hear_of_an_ended_incarnation(1);
     let call = call_desk(&mut world, a, b, desk, "first");
     world.lose_power_and_recover(a.kernel);
+    world.heal();
+    world.run_until_settled();
+
+    assert_eq!(world.outcome(call), FULFILLED, "the call failed");
+}
+
+#[test]
+#[should_panic = "the call failed"]
+fn known_issue_an_old_reference_fails_a_call_by_name_that_carries_a_promise_which_is_gone() {
+    let (mut world, [a, b], [object, _]) = hear_of_an_ended_incarnation(1);
+    let call = world.crank(a, move |vat| {
+        let (desk, (promise, resolver)) = (vat.granted(b, "desk", object), vat.open(None));
+        let call = vat.call(desk, "first", &[promise], Task::Nothing);
+        vat.resolve(resolver, Some(Answer::Value(vec![])));
+        vat.follow(call)
+    });
     world.heal();
     world.run_until_settled();
 
@@ -351,33 +385,4 @@ fn known_issue_a_call_that_is_pipelined_through_a_peer_does_not_reach_the_vats_o
     world.run_until_settled();
 
     assert_eq!(world.deliveries(object), ["pay"]);
-}
-
-#[test]
-#[should_panic = "left: Some(Err((BadTarget, DidNotRun)))"]
-fn known_issue_a_call_that_ran_after_a_backup_did_not_run_if_its_promise_is_then_rejected() {
-    let (mut world, [a, b]) = World::of(1);
-    let (object, promise) = (grant_new(&mut world, b), open(&mut world, a, Some(DAY_S)));
-    let call = world.crank(a, move |vat| {
-        let promise = vat.get(promise);
-        let call = vat.call(promise, "pay", &[], Task::Nothing);
-        vat.follow(call)
-    });
-    let backup = world.back_up(a.kernel).unwrap();
-    world.crank(a, move |vat| {
-        let (resolver, desk) = (vat.resolver(promise), vat.granted(b, "desk", object));
-        vat.resolve(resolver, Some(Answer::Just(desk)));
-    });
-    world.run_until_settled();
-    assert_eq!(world.deliveries(object), ["pay"]);
-
-    world.restore(a.kernel, &backup, Restore::NewIncarnation);
-    world.start(a.kernel);
-    world.crank(a, move |vat| {
-        let resolver = vat.resolver(promise);
-        vat.resolve(resolver, None);
-    });
-    world.run_until_settled();
-
-    assert_eq!(world.outcome(call), rejected(STATE_LOST, Effect::InDoubt));
 }

@@ -5,7 +5,9 @@ mod bounds;
 
 use vatkeep_abi::Rejection;
 use vatkeep_sim::{batch, encode, export_of, kernel_id};
-use vatkeep_wire::{Entry, Hello, Incarnation, Mark, Name, Passed, Question, Receipt, Reference, Tag};
+use vatkeep_wire::{
+    Entry, Hello, Incarnation, Mark, Name, Passed, Question, Receipt, Reference, Tag, trace::Party,
+};
 
 use crate::*;
 
@@ -370,4 +372,59 @@ fn a_forged_incarnation_fails_no_call_by_name_that_waits_for_a_first_link() {
     world.run_for_ms(5000);
 
     assert_eq!(world.outcome(call), FULFILLED);
+}
+
+/// A kernel of 0.6 answers so. It may list a new member that has been handed what the lost peer held.
+#[test]
+fn an_answer_to_a_canvass_that_has_no_roster_counts_as_silence() {
+    for has_roster in [false, true] {
+        let (mut world, [home, lost]) = World::of(1);
+        world.share_object(home, lost);
+        world.order_retirement(lost.kernel, world.rogue());
+        world.kill(lost.kernel);
+        world.order_new_incarnation(lost.kernel);
+        world.start(lost.kernel);
+        assert!(world.run_until(120_000, |world| world.rows(home.kernel).in_flight > 0));
+
+        let listed = Party { id: kernel_id(home.kernel), incarnation: Incarnation(0) };
+        let heard = Vec::from_iter(has_roster.then_some(listed));
+        for _ in 0..6 {
+            world.speak_as_rogue(home.kernel, &[], &[]);
+            world.run_for_ms(100);
+            let sent = world.peer(home.kernel, world.rogue()).map_or(0, |rogue| rogue.sent);
+            let answers =
+                (1..sent + 5).map(|question| encode(&Entry::Canvassed { question, heard: heard.clone() }));
+            let next = world.taken_from_rogue(home.kernel) + 1;
+            world.speak_as_rogue(home.kernel, &[batch(next, &Vec::from_iter(answers))], &[]);
+            world.run_for_ms(1000);
+        }
+
+        assert_eq!(world.rows(home.kernel).in_flight == 0, has_roster);
+    }
+}
+
+#[test]
+fn the_first_calls_of_two_members_cross_though_each_has_heard_of_a_forged_incarnation_of_the_other() {
+    for seed in 0..8 {
+        let (mut world, [a, b]) = World::of(seed);
+        let desks = [a, b].map(|vat| grants::grant_new(&mut world, vat));
+        let roots = [a, b].map(|vat| name_of_root(&mut world, vat));
+        world.cut(a.kernel, b.kernel);
+        let keep = world.keeping();
+        // In half of the seeds only one has heard of any.
+        for (hearer, other) in [(0, 1), (1, 0)].into_iter().take(1 + seed as usize % 2) {
+            let ((root, name), (_, real)) = (roots[hearer], roots[other]);
+            let forged = Name { incarnation: Incarnation(real.incarnation.0 + 1), ..real };
+            let (entry, _) = world.rogue_call(root, name, "take", &[forged], keep);
+            world.speak_as_rogue(hearer, &[batch(1, &[entry])], &[]);
+        }
+        world.run_for_ms(100);
+        let calls = [(a, b, desks[1]), (b, a, desks[0])]
+            .map(|(from, to, desk)| grants::call_desk(&mut world, from, to, desk, "first"));
+
+        world.heal();
+        world.run_for_ms(10_000);
+
+        assert_eq!(calls.map(|call| world.outcome(call)), [FULFILLED; 2]);
+    }
 }
