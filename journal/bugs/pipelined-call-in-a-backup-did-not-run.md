@@ -5,4 +5,4 @@
 - **Fix:** One that is in a backup is in doubt too, if its promise was rejected for a lost state.
 - **Cost:** None.
 - **Test:** `a_call_that_waited_on_a_promise_in_a_backup_does_not_reach_a_grant_twice` in lab/sim/tests/scenarios/grants.rs, now with a chain of three, seen to fail without the fix.
-- **Still open:** The independent test of this fix found that a promise which the restored vat rejects still gives "did not run", and one that it fulfils with a new import runs the call again. No further fix was tried.
+- **Later:** That fix was one case of [a wider fault](call-that-waited-in-a-backup.md), whose rule replaced it.

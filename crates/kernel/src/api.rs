@@ -163,3 +163,11 @@ pub struct Sealed {
     /// acted on at once. The first batch after boot lists every known peer.
     pub peers: Vec<KernelId>,
 }
+
+/// The store has been put back, so it lacks any idempotency key that first came between these times.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Restored {
+    /// The last record in the backup.
+    pub from: vatkeep_abi::Time,
+    pub at: vatkeep_abi::Time,
+}

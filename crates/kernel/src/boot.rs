@@ -2,7 +2,7 @@
 //!
 //! Booting reads only vats, pairs and the log's tail, so its time does not grow with what is stored.
 
-use vatkeep_abi::{Code, Vm};
+use vatkeep_abi::{Code, Time, Vm};
 use vatkeep_wire::{
     KernelId,
     record::{self, Change},
@@ -14,7 +14,7 @@ use crate::{
     clock::{Clock, UNMEASURED},
     commit::Log,
     graph::Graph,
-    history::{History, Past},
+    history::{Found, History, Past},
     operate::{Operator, STOPPED_ADVICE},
     peers::PairPart,
     secrets::Secrets,
@@ -206,6 +206,7 @@ impl Recovery {
         } = self;
         let history = History::load(history, &boot, roster, &mut secrets)?;
         let mut last_anchor = db.anchor.get(&0).copied().unwrap_or_default();
+        let saved_at = last_anchor.wall_at(meta.uptime_ms).unwrap_or_default();
         // The store may have come from a clone of this machine, whose clock has the same name and another reading.
         last_anchor.machine.take_if(|_| boot.start != Start::Resume);
         let last_record_ms = if boot.start == Start::Resume { last_record_ms } else { UNMEASURED };
@@ -251,19 +252,22 @@ impl Recovery {
             .for_each(|vat| kernel.operator.recall_routine(kernel.vats[*vat].row.root));
         kernel.with_pairs(|pairs| pairs.load());
         kernel.recall_room();
-        kernel.start(boot.start);
+        kernel.start(boot.start, saved_at);
         kernel.with_clients(|clients| clients.load(stored_format));
         Ok(kernel)
     }
 }
 
 impl Kernel {
-    fn start(&mut self, start: Start) {
-        let (last_id, is_new) = (self.ids.last(), matches!(start, Start::NewIncarnation { .. }));
-        self.with_history(|history| history.begin_branch(start, last_id));
+    fn start(&mut self, start: Start, saved_at: Time) {
+        let is_new = matches!(start, Start::NewIncarnation { .. });
+        let outcome_retention_ms = self.limits.outcome_retention_ms;
+        let found = Found { last_id: self.ids.last(), saved_at, outcome_retention_ms };
+        self.with_history(|history| history.begin_branch(start, found));
         if start != Start::Resume {
             self.with_vats(|vats| vats.raise_alarms_of_a_restore());
             self.with_vats(|vats| vats.wake_after_a_restore());
+            self.doubt_store();
         }
         self.operator.note_sdks(self.vats.read_only());
         for vat in self.operator.vats_to_stop(Past::new(&self.history), self.vats.read_only(), is_new) {
@@ -275,6 +279,11 @@ impl Kernel {
             self.record_action(format!("begin incarnation {}", self.history.incarnation()));
         }
         self.with_vats(|vats| vats.begin_to_reject_restarted());
+    }
+
+    /// The restore that every answer about an idempotency key must name, if there is one.
+    pub fn restored(&self) -> Option<crate::Restored> {
+        self.past().restored(self.clock.uptime_ms())
     }
 
     /// Names the last record before this boot: its branch, then its position.

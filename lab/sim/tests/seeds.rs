@@ -167,3 +167,8 @@ fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
         assert_eq!(run_seeds(seed..seed + 1, 3, 1, 1).failures, []);
     }
 }
+
+#[test]
+fn a_seed_in_which_an_import_loses_its_answer_leaves_no_url() {
+    assert_eq!(run_seeds(2_700_001_295..2_700_001_296, 1, 1, 1).failures, []);
+}

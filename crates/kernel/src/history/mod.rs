@@ -10,6 +10,7 @@ mod marks;
 mod members;
 mod names;
 mod past;
+mod restores;
 mod start;
 mod succession;
 
@@ -26,7 +27,7 @@ use crate::{
 };
 
 pub(crate) use self::names::Names;
-pub(crate) use self::{hello::Verdict, members::Members, past::Past};
+pub(crate) use self::{hello::Verdict, members::Members, past::Past, restores::Found};
 
 pub struct History {
     /// Its mode is the stored one, unless [disputes](succession) fence the kernel.

@@ -66,18 +66,13 @@ impl<'a> Past<'a> {
         self.history.identity.sign_as(self.history.identity.incarnation, purpose, branch, number)
     }
 
-    fn row(self, key: u8) -> Option<u64> {
+    pub(super) fn row(self, key: u8) -> Option<u64> {
         self.history.db.history.peek(&key).expect("the table stays in memory").map(|row| *row)
     }
 
     /// What vats tell one history from another by. Only a start that may have lost something changes it.
     pub fn mark(self) -> u64 {
         self.row(0).unwrap_or(self.history.identity.incarnation.0)
-    }
-
-    /// Whether this ID is from before the last restore, so that a lost history may have had it too.
-    pub fn predates_restore(self, id: u64) -> bool {
-        self.row(1).is_some_and(|last| id <= last)
     }
 
     pub fn unavailable(self) -> Option<Refusal> {

@@ -3,7 +3,7 @@
 use vatkeep_abi::LATER_HISTORY;
 use vatkeep_wire::{Incarnation, KernelId};
 
-use super::{History, HistoryStep, Members, succession::succeed};
+use super::{Found, History, HistoryStep, Members, succession::succeed};
 use crate::{
     Boot, BootError, Start,
     admin::Mode,
@@ -54,8 +54,7 @@ impl History {
 }
 
 impl HistoryStep<'_> {
-    /// `last_id` is the last ID that was given out before this boot.
-    pub fn begin_branch(&mut self, start: Start, last_id: u64) {
+    pub fn begin_branch(&mut self, start: Start, found: Found) {
         let branch = Branch { id: self.secrets.new_branch(&self.own.identity), start: self.position };
         let db = &mut self.own.db;
         self.secrets.branches.push(branch);
@@ -65,7 +64,7 @@ impl HistoryStep<'_> {
             // Never zero, and far above any incarnation's number.
             let mark = self.secrets.random() >> 2 | 1 << 62;
             db.history.put(0, if is_first { mark } else { mark | LATER_HISTORY });
-            db.history.put(1, last_id);
+            self.note_restore(found);
         }
     }
 

@@ -7,7 +7,7 @@
 
 use vatkeep_abi::Code;
 
-use super::{VatStep, grants::may_have_been_sent};
+use super::VatStep;
 use crate::{
     graph::By,
     mail::ToPairs,
@@ -138,16 +138,9 @@ impl VatStep<'_> {
         consequence.each_slot(|slot| self.graph.release(slot, By::Root));
         self.agenda.vacant_place = Some(place);
         if let Consequence::Send { target, call, .. } = &consequence
-            && place <= self.ids.last_at_boot
-            && let way = self.way(*target)
-            && let Some(error) = self.doubt_old_call(way)
+            && let Some(error) = self.doubt_waiting_call(place, *target, call)
         {
             self.fail(call.reply, &call.method, error);
-        } else if let Consequence::Send { call, .. } = &consequence
-            && call.caller.is_some()
-            && self.past.predates_restore(place)
-        {
-            self.fail(call.reply, &call.method, may_have_been_sent());
         } else {
             self.carry_out(consequence);
         }

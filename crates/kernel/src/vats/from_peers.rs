@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
-use vatkeep_abi::{Code, Effect, Rejection};
-use vatkeep_wire::{Question, Target};
+use vatkeep_abi::Code;
+use vatkeep_wire::Question;
 
 use super::VatStep;
 use crate::{
-    graph::{By, Way, undeliverable},
+    graph::{Way, undeliverable},
     mail::{Callee, GrantName, Incoming, ToPairs},
     state::{
-        ByName, Call, Decider, Kind, Listener, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot,
-        VatId,
+        ByName, Call, Decider, Kind, Message, ObjectId, Outcome, PairId, PromiseId, ReplyTo, Slot, VatId,
     },
 };
 
@@ -107,35 +106,9 @@ impl VatStep<'_> {
         self.mail.post(ToPairs::Finish(pair, question));
     }
 
-    /// The pair that owed it has ended. If it is a flush's, the calls ahead of that may yet arrive, and later ones would overtake them.
-    pub(super) fn lose_answer(&mut self, id: PromiseId, error: Rejection) {
-        if let Some(Listener::Embargo(held_back)) = self.graph.pending(id).and_then(|it| it.listener) {
-            self.reject(held_back, Rejection { effect: Effect::InDoubt, ..error.clone() });
-        }
-        self.reject(id, error);
-    }
-
     /// Whether direct calls to `object` stay behind those already sent along the pair's stream.
     fn keeps_order(&mut self, pair: PairId, object: ObjectId) -> bool {
         self.breakage(object).is_some()
             || matches!(self.graph.object(object).kind, Kind::Import(import) if import.pair == pair)
-    }
-
-    /// Holds the promise back until a flush has followed the earlier calls along the old path.
-    fn embargo(&mut self, pair: PairId, question: Question, id: PromiseId, object: ObjectId) {
-        let flush = self.new_promise(Decider::Queued, None);
-        self.listen(flush, Listener::Embargo(id));
-        // It goes ahead of any calls that wait here, since those wait for it.
-        let call = Call {
-            method: "".into(),
-            args: Message::null(),
-            reply: ReplyTo::Promise(flush),
-            caller: None,
-            sender: None,
-        };
-        self.send_call(pair, Target::Promise(question), id.into(), call, 0);
-        self.graph.hold(object, By::Root);
-        self.set_decider(id, Decider::Embargo(object));
-        self.counters.embargoes += 1;
     }
 }

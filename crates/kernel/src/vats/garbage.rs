@@ -63,6 +63,7 @@ impl VatStep<'_> {
             _ => return,
         };
         self.counters.promise_cycles += 1;
-        self.reject(id, Rejection::new(Code::Cycle, effect, "the promise was waiting on itself"));
+        let error = Rejection::new(Code::Cycle, effect, "the promise was waiting on itself");
+        self.reject(id, self.in_view_of_a_restore(id, error));
     }
 }

@@ -11,7 +11,7 @@ use super::VatStep;
 use crate::{
     mail::{GrantCall, ToPairs},
     policy::Queue,
-    state::{ByName, Call, Granted, Kind, MapKey, ObjectId, ReplyTo, Slot, Tail, Task, VatId},
+    state::{ByName, Call, Granted, Kind, MapKey, ObjectId, Slot, Tail, Task, VatId},
 };
 
 /// A vat's own map may have the same number, but none of its keys is taken for a grant by chance.
@@ -35,12 +35,6 @@ pub(crate) fn address(member: KernelId, vat: &str) -> Box<str> {
 
 pub(crate) fn no_such_grant(why: &str) -> Rejection {
     Rejection::new(Code::NoSuchObject, Effect::DidNotRun, format!("there is no such grant: {why}"))
-}
-
-/// A grant outlives the pairs, so nothing else would keep a call in a backup from being sent a second time.
-pub(super) fn may_have_been_sent() -> Rejection {
-    let text = "the call had yet to leave in a backup, and a lost history may have sent it";
-    Rejection::new(Code::PeerRestarted { state_lost: true }, Effect::InDoubt, text)
 }
 
 impl Granted {
@@ -132,19 +126,12 @@ impl VatStep<'_> {
         self.stored_grant(target).filter(|granted| Some(granted.user) == call.sender)
     }
 
-    pub(super) fn is_from_backup(&self, call: &Call) -> bool {
-        matches!(call.reply, ReplyTo::Promise(id) if self.past.predates_restore(id.0))
-    }
-
     /// For a call to something that is no object, and so can only be a grant.
     pub(super) fn route_by_name(&mut self, target: Slot, mut call: Call, expiry: Option<Moment>) {
         let Some(granted) = self.senders_grant(target, &call) else {
             return self.refuse_target(target, &call);
         };
         let here = self.past.party().id;
-        if self.is_from_backup(&call) && granted.member != Some(here) {
-            return self.fail(call.reply, &call.method, may_have_been_sent());
-        }
         call.caller =
             Some(Box::new(ByName { address: address(here, &self.vats[granted.user].row.name), grant: None }));
         self.route_to_grant(target, call, expiry);

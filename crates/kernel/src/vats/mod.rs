@@ -7,6 +7,7 @@ mod alarms;
 mod consequences;
 mod crank;
 mod deeds;
+mod embargo;
 mod from_peers;
 mod garbage;
 mod grants;
@@ -21,6 +22,7 @@ mod reads;
 mod route;
 mod shedding;
 mod suspend;
+mod waited;
 mod withheld;
 
 use std::{collections::VecDeque, ops::Deref, rc::Rc};

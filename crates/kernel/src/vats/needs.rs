@@ -103,6 +103,9 @@ impl VatStep<'_> {
             Decider::Follows(leader) => self.need_to_unlisten(leader, Listener::Follower(id)),
             Decider::Dormant(parcel) => self.graph.need(parcel),
             Decider::Embargo(object) => self.graph.need(object),
+            Decider::Peer { pipelined: true, .. } => {
+                self.last_call(id).inspect(|result| _ = self.graph.pending(*result));
+            }
             Decider::Queued | Decider::Behind(_) | Decider::Suspended(_) | Decider::Peer { .. } => {}
         }
         if is_waiter {

@@ -317,12 +317,7 @@ impl VatStep<'_> {
         match listener {
             Listener::Call(call) => self.poke_call(call, id, outcome.is_err()),
             Listener::Follower(follower) => self.agenda.consequences.push_back(Consequence::Follow(follower)),
-            Listener::Embargo(held_back) => {
-                if let Some(&Decider::Embargo(object)) = self.graph.decider(held_back) {
-                    let value = Message { body: REF_BODY.into(), slots: [object.into()].into() };
-                    self.agenda.consequences.push_back(Consequence::Settle(held_back, Arc::new(Ok(value))));
-                }
-            }
+            Listener::Embargo(held_back) => self.review_embargo(held_back, id, outcome),
             Listener::Result(pair, number) => self.mail.post(resolve(pair, Question::Result(number))),
             Listener::Passed(pair, number) => self.mail.post(resolve(pair, Question::Passed(number))),
         }

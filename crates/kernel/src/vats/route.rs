@@ -5,14 +5,13 @@
 
 use std::ops::Range;
 
-use vatkeep_abi::{Code, Effect, Moment, Rejection};
+use vatkeep_abi::{Code, Moment, Rejection};
 use vatkeep_wire::{Question, Receipt, Target};
 
-use super::{VatStep, grants::may_have_been_sent};
+use super::VatStep;
 use crate::{
-    graph::{By, Way, broken, target_rejected_as, undeliverable},
+    graph::{By, Way, target_rejected_as, undeliverable},
     mail::{Outgoing, ToPairs},
-    peers::is_loss,
     policy::{Admitted, Class, Cost, FORWARDED, Queue},
     state::{
         Call, CallBehind, Consequence, Decider, Load, PairId, PromiseId, ReplyTo, Report, Slot, Task, VatId,
@@ -20,7 +19,7 @@ use crate::{
 };
 
 impl VatStep<'_> {
-    /// The call expires only if it goes straight into an outbox.
+    /// The call keeps its expiry until it has left this kernel or reached a vat.
     #[inline]
     pub(super) fn route(&mut self, target: Slot, call: Call, expiry: Option<Moment>) {
         match self.way(target) {
@@ -30,6 +29,7 @@ impl VatStep<'_> {
                 let expires_in_ms = expiry.map(|expiry| expiry.0.saturating_sub(self.clock.moment().0));
                 self.post_call(pair, (target, slot), call, 0, expires_in_ms)
             }
+            Way::Behind(promise) => self.queue_behind(promise, call, expiry),
             way => self.send_along(way, call),
         }
     }
@@ -47,17 +47,11 @@ impl VatStep<'_> {
         hops: u8,
         expires_in_ms: Option<u64>,
     ) {
+        let result = self.result_of(&call);
         match stands_for {
             Slot::Object(id) => _ = self.graph.send(id),
-            Slot::Promise(id) => {
-                if let Some(Decider::Peer { pipelined, .. }) =
-                    self.graph.pending_mut(id).map(|it| &mut it.decider)
-                {
-                    *pipelined = true;
-                }
-            }
+            Slot::Promise(id) => self.note_pipelined(id, result),
         }
-        let result = self.result_of(&call);
         let question = Question::Result(result.0);
         self.set_decider(result, Decider::Peer { pair, question, entry: 0, pipelined: false });
         let Call { method, args, .. } = call;
@@ -82,13 +76,12 @@ impl VatStep<'_> {
 
     /// Fails a call to something that is no object. If that is a rejected promise, the error says how it was rejected.
     pub(crate) fn refuse_target(&mut self, target: Slot, call: &Call) {
-        let (mut error, is_from_backup) = (undeliverable(Code::BadTarget), self.is_from_backup(call));
+        let mut error = undeliverable(Code::BadTarget);
         if let Slot::Promise(id) = target
             && let end = self.graph.last_leader(id)
             && let Some(Err(cause)) = self.graph.verdict(end)
         {
             match cause.code {
-                Code::PeerRestarted { state_lost: true } if is_from_backup => error = may_have_been_sent(),
                 // A chain of pipelined calls all give the first cause.
                 Code::BadTarget => error.message = cause.message.clone(),
                 code => error.message = target_rejected_as(code).message,
@@ -101,12 +94,12 @@ impl VatStep<'_> {
         match way {
             Way::Vat(vat, target) => self.enqueue(vat, Task::Call { target, call }),
             Way::Peer(pair, target, slot) => self.send_call(pair, target, slot, call, 0),
-            Way::Behind(promise) => self.queue_behind(promise, call),
+            Way::Behind(promise) => self.queue_behind(promise, call, None),
             Way::Broken(code) => self.fail(call.reply, &call.method, undeliverable(code)),
         }
     }
 
-    fn queue_behind(&mut self, id: PromiseId, call: Call) {
+    fn queue_behind(&mut self, id: PromiseId, call: Call, expiry: Option<Moment>) {
         self.want_outcome(id);
         let pending = self.graph.pending(id).expect("calls only wait for pending promises");
         let (place, bytes) = (pending.queued_calls, u64::from(pending.queued_bytes) + call.args.size_bytes());
@@ -122,7 +115,7 @@ impl VatStep<'_> {
         }
         self.graph.hold_all(&call.args.slots, By::Root);
         self.log.count_written(call.args.size_bytes());
-        self.db.behind.create((id, place), CallBehind { sender: call.sender, call });
+        self.db.behind.create((id, place), CallBehind { sender: call.sender, expiry, call });
     }
 
     /// Sends on the calls that waited for the promise, which no longer counts them as queued. Once the step is full, or `most`
@@ -145,10 +138,8 @@ impl VatStep<'_> {
                     continue; // It waited on itself, and has been reported as not run.
                 }
                 self.set_decider(result, Decider::Queued);
-                if result.0 <= self.ids.last_at_boot
-                    && let way = self.way(id.into())
-                    && let Some(error) = self.doubt_old_call(way)
-                {
+                let error = self.doubt_waiting_call(result.0, id.into(), &call);
+                if let Some(error) = error.or_else(|| self.withdraw_if_due(id.into(), &call, row.expiry)) {
                     self.reject_later(result, error);
                     continue;
                 }
@@ -165,7 +156,7 @@ impl VatStep<'_> {
                 self.keep_order_along(way, result);
             }
             match has_room {
-                true => self.route(id.into(), call, None),
+                true => self.route(id.into(), call, row.expiry),
                 false => self.send_along(Way::Broken(Code::OutboxFull), call),
             }
         }
@@ -199,7 +190,7 @@ impl VatStep<'_> {
     /// Tells whoever made a call that it failed.
     pub(crate) fn fail(&mut self, reply: ReplyTo, method: &str, error: Rejection) {
         match reply {
-            ReplyTo::Promise(result) => self.reject_later(result, error),
+            ReplyTo::Promise(result) => self.reject_later(result, self.in_view_of_a_restore(result, error)),
             ReplyTo::OneWay { pair: None, vat, label } => {
                 self.enqueue(VatId(vat), Task::SendFailed { label, method: method.to_owned(), error });
             }
@@ -211,19 +202,6 @@ impl VatStep<'_> {
                 self.mail.post(ToPairs::Return { pair, number, outcome: Err(error) })
             }
             ReplyTo::Nobody => {}
-        }
-    }
-
-    /// A call that has waited for a promise since before this boot is about to go this way. Returns its rejection,
-    /// if the way ends at a lost peer.
-    pub(crate) fn doubt_old_call(&mut self, way: Way) -> Option<Rejection> {
-        match way {
-            Way::Peer(pair, ..) => {
-                self.mail.post(ToPairs::MayHaveLeft(pair));
-                None
-            }
-            Way::Broken(code) if is_loss(code) => Some(Rejection { effect: Effect::InDoubt, ..broken(code) }),
-            Way::Vat(..) | Way::Behind(_) | Way::Broken(_) => None,
         }
     }
 }

@@ -133,3 +133,32 @@ fn a_restart_forgets_none_of_a_wait_and_adds_none_of_its_own_time() {
         assert_eq!(world.outcome(call), outcome);
     }
 }
+
+#[test]
+fn a_call_keeps_its_expiry_while_it_waits_on_a_local_promise() {
+    let withdrawn = rejected(Code::Overdue, Effect::DidNotRun);
+    // How long it waits on the promise, and then in the outbox.
+    let cases = [(5000, 0, withdrawn), (100, 5000, withdrawn), (100, 100, FULFILLED)];
+    for ((behind_ms, cut_ms, outcome), restarts) in cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, [a, b]) = World::of(1);
+        let ledger = world.share_object(b, a);
+        let [first, second] = [(); 2].map(|()| open(&mut world, a, Some(DAY_S)));
+        let call = send_expiring(&mut world, a, first, 3000);
+        fulfil(&mut world, a, first, Some(second));
+        if restarts {
+            world.lose_power_and_recover(a.kernel);
+        }
+        world.run_for_ms(behind_ms);
+        if cut_ms > 0 {
+            world.cut(a.kernel, b.kernel);
+        }
+        fulfil(&mut world, a, second, Some(ledger));
+        world.run_for_ms(cut_ms);
+        world.heal();
+        world.run_until_settled();
+
+        assert_eq!(world.outcome(call), outcome, "after {behind_ms} and {cut_ms} ms");
+        assert_eq!(world.deliveries(ledger).len(), usize::from(outcome == FULFILLED));
+    }
+}

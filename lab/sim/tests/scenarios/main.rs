@@ -3,6 +3,7 @@
 
 mod backlogs;
 mod backpressure;
+mod backups;
 mod barrier;
 mod bystanders;
 mod clocks;
@@ -14,8 +15,10 @@ mod deadlocks;
 mod disks;
 mod dormant;
 mod drawn;
+mod embargoes;
 mod expiry;
 mod false_traces;
+mod fingerprints;
 mod floods;
 mod grants;
 mod group_end;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatkeep_abi::Moment;
+use vatkeep_abi::{Moment, Time};
 use vatkeep_wire::{Incarnation, KernelId};
 
 use crate::{MachineTime, admin::Mode, clock::Gaps};
@@ -52,6 +52,14 @@ pub(crate) struct Anchor {
     pub gaps: Gaps,
 }
 
+impl Anchor {
+    /// What the wall clock read at this uptime, in the boot that saved the anchor.
+    pub fn wall_at(&self, uptime_ms: u64) -> Option<Time> {
+        let moment = uptime_ms + self.downtime_ms;
+        Some(Time(moment.wrapping_add_signed(self.wall_lead_ms?)))
+    }
+}
+
 /// The history written by one boot: the records after position `start`, up to the next branch's.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Branch {
@@ -62,6 +70,6 @@ pub(crate) struct Branch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct EarlierAction {
     pub id: u64,
-    pub at: vatkeep_abi::Time,
+    pub at: Time,
     pub what: String,
 }

@@ -14,11 +14,14 @@ pub(crate) struct Promise {
     holds: Holds,
     pub state: PromiseState,
     pub relay: Option<Box<Relay>>,
+    /// The result of the last call that was sent to it at its decider. It may be gone. Rows of 0.7 end before it.
+    #[serde(deserialize_with = "super::unless_ended", skip_serializing_if = "Option::is_none")]
+    pub last_call: Option<PromiseId>,
 }
 
 impl Promise {
     pub fn new(pending: Pending) -> Self {
-        Self { holds: Holds::default(), state: PromiseState::Pending(pending), relay: None }
+        Self { holds: Holds::default(), state: PromiseState::Pending(pending), relay: None, last_call: None }
     }
 }
 
@@ -168,7 +171,7 @@ impl Expiry {
 pub(crate) enum Listener {
     Call(CallId),
     Follower(PromiseId),
-    /// The promise whose embargo this flush ends.
+    /// The promise whose embargo ends with this flush, or with this last call before it.
     Embargo(PromiseId),
     Result(PairId, u64),
     Passed(PairId, u64),

@@ -71,6 +71,9 @@ pub(crate) struct CallBehind {
     pub call: Call,
     #[serde(deserialize_with = "super::unless_ended")]
     pub sender: Option<VatId>,
+    /// Rows of 0.7 end before it.
+    #[serde(deserialize_with = "super::unless_ended", skip_serializing_if = "Option::is_none")]
+    pub expiry: Option<vatkeep_abi::Moment>,
 }
 
 #[derive(Clone, Debug)]

@@ -1,0 +1,58 @@
+//! What the kernel remembers of the last start that may have lost something: a restore, a move or a new incarnation.
+
+use vatkeep_abi::Time;
+
+use super::{HistoryStep, Past};
+use crate::{Restored, state::PairId};
+
+/// Keys of the history's table. A store from before 0.8 has only the first, until its next restore.
+const LAST_ID: u8 = 1;
+const PAIRS: u8 = 2;
+const SAVED_AT: u8 = 3;
+const RESTORED_AT: u8 = 4;
+const KEYS_LAST_UNTIL: u8 = 5;
+
+/// The store as a boot has found it.
+#[derive(Clone, Copy)]
+pub(crate) struct Found {
+    /// The last ID that it had given out.
+    pub last_id: u64,
+    /// The time of its last record, or zero if it does not say.
+    pub saved_at: Time,
+    pub outcome_retention_ms: u64,
+}
+
+impl HistoryStep<'_> {
+    pub(super) fn note_restore(&mut self, found: Found) {
+        let uptime_ms = self.clock.uptime_ms();
+        // This store may itself lack keys, from a restore shortly before.
+        let earlier = Past::new(self.own).restored(uptime_ms);
+        let saved_at = earlier.map_or(found.saved_at, |earlier| earlier.from.min(found.saved_at));
+        let rows = &mut self.own.db.history;
+        rows.put(LAST_ID, found.last_id);
+        if found.last_id > 0 {
+            rows.put(PAIRS, self.peers.pairs.len() as u64);
+            rows.put(SAVED_AT, saved_at.0);
+            rows.put(RESTORED_AT, self.clock.now.wall.0);
+            rows.put(KEYS_LAST_UNTIL, uptime_ms.saturating_add(found.outcome_retention_ms));
+        }
+    }
+}
+
+impl Past<'_> {
+    /// Whether this ID is from before the last restore, so that a lost history may have had it too.
+    pub fn predates_restore(self, id: u64) -> bool {
+        self.row(LAST_ID).is_some_and(|last| id <= last)
+    }
+
+    /// If so, and the pair has not ended, its peer has confirmed that it saw nothing of a lost history.
+    pub fn backup_had(self, pair: PairId) -> bool {
+        self.row(PAIRS).is_some_and(|count| u64::from(pair.0) < count)
+    }
+
+    /// The last restore, for as long as the lost history would still have known any of its keys.
+    pub fn restored(self, uptime_ms: u64) -> Option<Restored> {
+        self.row(KEYS_LAST_UNTIL).filter(|until_ms| uptime_ms < *until_ms)?;
+        Some(Restored { from: Time(self.row(SAVED_AT)?), at: Time(self.row(RESTORED_AT)?) })
+    }
+}
