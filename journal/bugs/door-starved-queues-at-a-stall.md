@@ -17,4 +17,5 @@
   Checkpoints are often behind while a backlog drains, and its bystanders must be served, so the last was chosen.
 - **Cost:** On a disk that stalls the kernel, a flood at one quick vat now has other vats' clients refused.
 - **Left:** The rest of those seeds, which have an expected failure. Their operators give thousands of commands, which do not wait for checkpoints.
-- **Test:** `a_seed_that_stalls_with_queues_at_many_vats_sheds_no_call` in lab/sim/tests/seeds.rs, which failed without the fix.
+- **Test:** `a_kernel_that_stalls_runs_what_it_has_stored_before_it_takes_new_calls` in lab/sim/tests/scenarios/backpressure.rs, seen to fail without the fix.
+  The seed passed with it, before a change to the copies gave every such seed another story.

@@ -10,4 +10,5 @@
   and in that case the object must be collected. Only hearing kernels that are off the roster could tell the two apart, and such a kernel may be silent for any time.
 - **Test:** `an_object_outlives_its_giver_until_its_home_has_added_the_taker` in lab/sim/tests/scenarios/handoff.rs. It was seen to fail without the fix.
 - **Later:** Such a reference now breaks as `PeerRetired`, if its taker has retired the giver too (`a_reference_that_dies_with_its_retired_giver_says_so`).
+  The home must say that the name was genuine. On the taker's word alone, a retired liar's forgeries broke so too, as three fixed seeds showed.
   An answer with no roster, as 0.6 gives, now counts as silence (`an_answer_to_a_canvass_that_has_no_roster_counts_as_silence` in nonsense.rs).

@@ -198,7 +198,7 @@ impl From<Refusal> for Error {
         let code = match &refusal {
             Refusal::UnknownUrl => Code::UnknownUrl,
             Refusal::UrlRevoked => Code::UrlRevoked,
-            Refusal::UnknownKey => Code::UnknownKey,
+            Refusal::UnknownKey | Refusal::KeyMayBeLost { .. } => Code::UnknownKey,
             Refusal::KeyReused => Code::KeyReused,
             Refusal::Busy(busy) => {
                 let code = match busy.cause {

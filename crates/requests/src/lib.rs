@@ -78,6 +78,12 @@ pub enum Refusal {
     UrlRevoked,
     #[error("no call has this idempotency key")]
     UnknownKey,
+    /// In place of [`Refusal::UnknownKey`], for as long as a history that was lost could have known the key.
+    #[error(
+        "no call has this idempotency key, but the store was restored {restored_s} s ago, and lacks any key that first came \
+         in the {lost_s} s before that"
+    )]
+    KeyMayBeLost { restored_s: u64, lost_s: u64 },
     #[error("this idempotency key was used with another method or other arguments")]
     KeyReused,
     /// Backpressure. No call has the request's key, or the one that had was turned back before it ran.

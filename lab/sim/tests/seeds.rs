@@ -161,7 +161,7 @@ fn seeds_with_the_slowest_disk_settle_in_time() {
 
 /// A change to the kernel moves this fault from seed to seed, so it tries several that have the slowest of every setting.
 #[test]
-#[should_panic = "Rejected(QueueFull, DidNotRun), which nothing durable explains"]
+#[should_panic = "was seen as Rejected(QueueFull, "]
 fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
     for seed in SLOWEST.map(|seed| FIRST_SEED_WITH_CORES + seed) {
         assert_eq!(run_seeds(seed..seed + 1, 3, 1, 1).failures, []);

@@ -16,7 +16,7 @@ use vatkeep_wire::{Tag, Token};
 use self::legacy::with_quotes;
 use super::{ClientPart, ClientStep, outcome_key};
 use crate::{
-    ClientOutcome, Lookup, Refusal, Request,
+    ClientOutcome, Lookup, Refusal, Request, Restored,
     state::{Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Timer, TimerKey},
     timers::Dial,
 };
@@ -133,6 +133,16 @@ impl ClientStep<'_> {
             return false;
         };
         self.past.predates_restore(timer)
+    }
+
+    pub(super) fn unknown_key(&self) -> Refusal {
+        let Some(Restored { from, at }) = self.past.restored(self.clock.uptime_ms()) else {
+            return Refusal::UnknownKey;
+        };
+        let restored_s = self.clock.now.wall.0.saturating_sub(at.0) / 1000;
+        // The first is rounded down, so this must make up for it.
+        let lost_s = self.clock.now.wall.0.saturating_sub(from.0).div_ceil(1000).saturating_sub(restored_s);
+        Refusal::KeyMayBeLost { restored_s, lost_s }
     }
 
     /// A probe for what a request with this key will read.

@@ -234,7 +234,7 @@ impl ClientStep<'_> {
                     recorded.filter(|it| !(it.was_turned_back() && self.is_key_restored(&key)))
                 else {
                     self.url(target)?;
-                    return Err(Refusal::UnknownKey);
+                    return Err(self.unknown_key());
                 };
                 recorded.outcome.iter().for_each(|outcome| self.pass_on_source(target, outcome));
                 Ok(recorded.outcome.map_or_else(

@@ -308,11 +308,7 @@ impl PairStep<'_> {
             Entry::Canvass(ref canvass) => self.take_question(pair, self.peers[pair].row.received, canvass),
             Entry::Canvassed { question, ref heard } => self.take_answer(pair, question, heard),
             Entry::Release { pin } => self.unpin(pair, pin),
-            Entry::Gone { object, code } => {
-                if let Some(id) = self.find_import(pair, object) {
-                    self.break_import(id, code);
-                }
-            }
+            Entry::Gone { object, code } => self.take_gone(pair, object, code),
             Entry::Ping => {}
             Entry::Reconcile(ref message) => self.take_reconcile(pair, message.clone()),
             Entry::Trace(ref message) => self.take_trace(pair, &[], Vec::new(), message.as_received()),

@@ -146,6 +146,9 @@ impl PairStep<'_> {
     pub(super) fn take_claim(&mut self, pair: PairId, name: Export, claim: u64) {
         let found = self.own_object_for(Some(pair), name);
         self.peers[pair].checks.on_claim(name, found.map(|(_, born)| born));
+        if found.is_none() && self.may_have_gone_with_a_giver(name) {
+            self.send(pair, &Entry::Gone { object: name, code: Code::PeerRetired });
+        }
         self.send(pair, &Entry::Claimed { claim, found: found.is_some() });
         let Some((id, born)) = found else { return self.counters.claims_refused += 1 };
         if self.db.exports.get(&(pair, id)).is_none() {
@@ -154,6 +157,26 @@ impl PairStep<'_> {
         }
         if let Some(code) = self.breakage(id) {
             self.send(pair, &Entry::Gone { object: name, code });
+        }
+    }
+
+    /// Whether the name is genuine, and its object may have been collected with what a retired peer held.
+    fn may_have_gone_with_a_giver(&mut self, name: Export) -> bool {
+        let id = ObjectId(name.number);
+        let mut branches = 0..=self.secrets.branch();
+        self.graph.objects().get(&id).is_none()
+            && !self.history.retired_peers().is_empty()
+            && branches.any(|born| self.past.export_name(self.secrets, id, born) == name)
+    }
+
+    pub(super) fn take_gone(&mut self, pair: PairId, export: Export, code: Code) {
+        let Some(id) = self.find_import(pair, export) else { return };
+        // Before it answers a claim, the home can only guess at a retirement. It does not know who the giver was.
+        let is_retired = |giver: &PairId| self.peers[*giver].row.standing == Standing::Ended(code);
+        let is_wrong_guess = code == Code::PeerRetired
+            && self.db.unconfirmed.get(&id).is_some_and(|row| !row.givers.iter().any(is_retired));
+        if !is_wrong_guess {
+            self.break_import(id, code);
         }
     }
 
@@ -296,11 +319,6 @@ impl PairStep<'_> {
             && let Some(&Kind::Import(import)) =
                 self.graph.objects().get(&claim.import).map(|object| &object.kind)
         {
-            // The giver's pin should have kept the object, so if the giver was retired, that is why it is gone.
-            let retired = Standing::Ended(Code::PeerRetired);
-            if claim.giver.is_some_and(|(giver, _)| self.peers[giver].row.standing == retired) {
-                self.break_import(claim.import, Code::PeerRetired);
-            }
             self.set_adrift(pair, import.export);
         }
     }

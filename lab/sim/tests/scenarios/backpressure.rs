@@ -336,3 +336,29 @@ fn known_issue_an_outbox_with_a_few_long_calls_is_refused_because_of_another() {
     let entries = world.peer(a.kernel, near.kernel).unwrap().outbox_entries;
     assert!(entries >= 3, "it was refused with {entries} entries");
 }
+
+#[test]
+fn a_kernel_that_stalls_runs_what_it_has_stored_before_it_takes_new_calls() {
+    let limits = Limits { checkpoint_bytes: 2000, ..Limits::default() };
+    let setup = Setup { limits, checkpoint_us: 200_000, trace: false, ..Setup::default() };
+    let (mut world, [vat]) = World::with_setup(1, setup);
+    let other = world.deploy(vat.kernel);
+    let write = world.script(|vat| {
+        vat.padding = 200;
+        vat.set_numbered(vat.root, 1, Some(&[]));
+        let object = vat.create(&[]);
+        vat.keep(object);
+        Finish::DONE
+    });
+    world.crank(vat, move |vat| (0..1500).for_each(|_| _ = vat.notify(vat.root, "write", &[], write)));
+    world.run_for_ms(1000);
+    let is_taken = |world: &mut World| {
+        let (_, call) = world.prepare_call(world.root(other), &[], write, true);
+        matches!(world.ask(vat.kernel, call), vatkeep_kernel::Reply::Outcome(_))
+    };
+
+    assert!(!is_taken(&mut world));
+    assert!(world.status(vat.kernel).unwrap().queued > 256);
+    assert!(world.run_until(60_000, |world| world.status(vat.kernel).unwrap().queued < 200));
+    assert!(is_taken(&mut world));
+}

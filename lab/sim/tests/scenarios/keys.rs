@@ -9,6 +9,8 @@ use vatkeep_kernel::{
     admin::{Answer, Command},
 };
 
+use vatkeep_sim::Restore;
+
 use crate::{Limits, Setup, Task, Vat, World, with_limits};
 
 fn outcome(reply: Reply) -> ClientOutcome {
@@ -96,5 +98,35 @@ fn an_import_that_lost_its_answer_can_be_undone_after_its_object_has_broken() {
         world.run_until_quiet();
 
         assert_eq!(world.rows(taker.kernel).objects, before);
+    }
+}
+
+#[test]
+fn a_key_that_a_restore_may_have_lost_says_so_for_as_long_as_it_would_have_lasted() {
+    for how in [Restore::NewIncarnation, Restore::Copied] {
+        let (mut world, [vat]) = with_limits(|limits| limits.outcome_retention_ms = 100_000);
+        crate::retire_rogue(&mut world);
+        world.run_until_quiet();
+        let backup = world.back_up(vat.kernel).unwrap();
+        let root = world.root(vat);
+        let (id, call) = world.prepare_call(root, &[], Task::Nothing, true);
+        let look_up = |key: String| Request::Outcome { target: root.token, key, wait: false };
+        let refusal = |world: &mut World| match world.ask(vat.kernel, look_up(format!("{id:?}"))) {
+            Reply::Refused(refusal) => refusal,
+            reply => panic!("{reply:?} is no refusal"),
+        };
+        assert_eq!(refusal(&mut world), Refusal::UnknownKey);
+        assert!(outcome(world.ask(vat.kernel, call)).is_ok());
+        world.run_for_ms(30_000);
+
+        world.restore(vat.kernel, &backup, how);
+        world.start(vat.kernel);
+        world.run_for_ms(10_000);
+        world.lose_power_and_recover(vat.kernel);
+
+        let told = refusal(&mut world);
+        assert!(matches!(told, Refusal::KeyMayBeLost { restored_s: 10..=11, lost_s: 30..=33 }), "{told:?}");
+        world.run_for_ms(101_000);
+        assert_eq!(refusal(&mut world), Refusal::UnknownKey);
     }
 }

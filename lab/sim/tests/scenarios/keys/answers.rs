@@ -138,7 +138,7 @@ fn a_refusal_in_a_backup_is_forgotten_since_the_call_may_have_been_repeated() {
     restore(&mut world, a.kernel, &backup, true);
 
     let told = world.ask(a.kernel, look_up(&call));
-    assert!(matches!(told, Reply::Refused(Refusal::UnknownKey)), "{told:?}");
+    assert!(matches!(told, Reply::Refused(Refusal::KeyMayBeLost { .. })), "{told:?}");
 }
 
 #[test]
