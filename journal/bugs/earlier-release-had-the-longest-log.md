@@ -10,3 +10,4 @@
   For what is left, see earlier-release-outran-the-third-copy.md.
 - **Cost:** A commit that needs that copy takes two syncs in a row. Beside one, a leader whose disk stalls for 2 s is sick even if the others' stall too.
 - **Since 0.6:** the same holds for copies of 0.5 ([why](../breaking-sites.md)).
+- **Since 0.8:** copies of 0.5 are not served, and the code and tests for them are gone.

@@ -13,3 +13,4 @@
   crates/copies/tests/copies/operating.rs. The `known_issue_` test there shows what is left.
 - **Cost:** Beside a 0.4.0 copy, commits go at the pace of the upgraded follower, and wait up to 0.55 s each for a few seconds when that one fails silently.
 - **Since 0.6:** the same holds for copies of 0.5 ([why](../breaking-sites.md)).
+- **Since 0.8:** copies of 0.5 are not served, and the code and tests for them are gone.

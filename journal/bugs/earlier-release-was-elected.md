@@ -10,3 +10,4 @@
 - **Test:** `a_copy_of_an_earlier_release_is_not_elected_once_this_one_has_led` in crates/copies/tests/copies/operating.rs.
 - **Cost:** One byte after the ballot, which 0.4.0 ignores, and one more saving of it in a copy's life.
 - **Since 0.6:** the same holds for copies of 0.5 ([why](../breaking-sites.md)).
+- **Since 0.8:** copies of 0.5 are not served, and the code and tests for them are gone.

@@ -6,3 +6,4 @@
   earlier-release-was-elected.md.
 - **Test:** `the_lead_is_not_handed_to_a_copy_of_an_earlier_release` in crates/copies/tests/copies/operating.rs.
 - **Cost:** None.
+- **Since 0.8:** copies of 0.5 are not served, and the code and tests for them are gone.
