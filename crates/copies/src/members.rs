@@ -172,3 +172,15 @@ impl History {
         (position, self.current.all().chain(pending).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pair_never_shrinks_to_one_voter() {
+        let pair = Members { voters: [1, 2].into(), repeat: true, ..Members::default() };
+        let next = pair.next(1, &[1, 3, 4], |_| false, |_| false).unwrap();
+        assert_eq!((next.voters, next.learners), ([1, 2].into(), [3].into()));
+    }
+}

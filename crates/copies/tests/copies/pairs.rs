@@ -44,18 +44,6 @@ fn three_become_two_and_three_again_while_they_serve() {
 }
 
 #[test]
-fn a_pair_never_shrinks_to_one_voter() {
-    let mut world = World::of(2, 1);
-    world.run_ms(3000);
-    world.set_wanted(&[1, 3, 4]);
-    world.machine(2).paused = true;
-    world.run_ms(3000);
-    world.machine(2).paused = false;
-    world.run_ms(3000);
-    assert_eq!(voters(&world, 1), [1, 2]);
-}
-
-#[test]
 fn a_kernel_must_muster_only_if_no_copy_has_stayed_up_since_one_did() {
     for copies in [2, 3] {
         let mut world = World::of(copies, 1);
