@@ -197,10 +197,6 @@ fn a_number_that_its_hidden_type_cannot_hold_is_not_read_as_nothing() {
 #[test]
 fn a_number_that_a_flattened_value_takes_first_is_still_read_exactly() {
     #[derive(Deserialize)]
-    struct Sum<T> {
-        sum: T,
-    }
-    #[derive(Deserialize)]
     struct Twice<T> {
         #[serde(flatten)]
         _all: BTreeMap<String, Value>,
@@ -215,19 +211,94 @@ fn a_number_that_a_flattened_value_takes_first_is_still_read_exactly() {
     assert_eq!((read(ODD), read(16_777_217)), (Ok(Some(ODD)), Ok(Some(16_777_217f64))));
 }
 
+#[derive(Deserialize, Debug)]
+struct Both<A, B> {
+    #[serde(flatten)]
+    first: A,
+    #[serde(flatten)]
+    second: B,
+}
+
+#[derive(Deserialize, Debug)]
+struct Sum<T> {
+    sum: T,
+}
+
+#[derive(Deserialize, Debug)]
+#[serde(tag = "kind")]
+enum Tagged<T> {
+    Paid(T),
+}
+
+#[derive(Deserialize, Debug)]
+struct Nothing {}
+
+type Map<T> = BTreeMap<String, T>;
+
 #[test]
-#[should_panic = "it was rounded"]
+fn a_number_that_a_flattened_map_or_enum_leaves_to_the_next_field_must_fit_every_float() {
+    fn refuses<A: DeserializeOwned, B: DeserializeOwned>(around: fn(u64) -> Value) {
+        let read = |sum| Json::of(&around(sum)).unwrap().decode::<Both<A, B>>().map(drop);
+        assert_eq!(read(16_777_216), Ok(()));
+        for sum in [16_777_217, ODD] {
+            let why = read(sum).unwrap_err().message;
+            assert!(why.contains("use a named field"), "{why}");
+        }
+    }
+    let (bare, tagged) = (|sum| json!({ "sum": sum }), |sum| json!({ "kind": "Paid", "sum": sum }));
+    refuses::<Map<u64>, Map<f64>>(bare);
+    refuses::<Map<u64>, Sum<f32>>(bare);
+    refuses::<Map<Vec<Sum<u64>>>, Map<Vec<Sum<f32>>>>(
+        |sum| json!({ "rows": vec![json!({ "sum": sum }); 99] }),
+    );
+    refuses::<Untagged<Sum<u64>>, Sum<f32>>(bare);
+    refuses::<Tagged<Sum<u64>>, Sum<f32>>(tagged);
+    refuses::<Map<Value>, Both<Map<u64>, Map<f32>>>(bare);
+
+    let paid = Json::of(&tagged(ODD)).unwrap();
+    let why = paid.decode::<Tagged<Both<Map<u64>, Map<f64>>>>().unwrap_err().message;
+    assert!(why.contains("use a named field"), "{why}");
+}
+
+#[test]
+fn the_forms_that_the_refusal_names_take_any_amount() {
+    #[derive(Deserialize)]
+    enum Kind {
+        Paid(u64),
+    }
+    fn read<T: DeserializeOwned>(value: Value) -> T {
+        Json::of(&value).unwrap().decode().unwrap()
+    }
+    let paid = || json!({ "kind": "Paid", "sum": ODD });
+    assert_eq!(read::<Both<Sum<u64>, Map<String>>>(paid()).first.sum, ODD);
+    assert_eq!(read::<Both<Tagged<Nothing>, Sum<u64>>>(paid()).second.sum, ODD);
+    assert_eq!(read::<Both<Map<Value>, Nothing>>(paid()).first["sum"], ODD);
+    assert!(matches!(read(paid()), Tagged::Paid(Sum { sum: ODD })));
+    assert!(matches!(read(paid()), Untagged::Only(Sum { sum: ODD })));
+    assert!(matches!(read::<Tagged<Map<u64>>>(paid()), Tagged::Paid(sums) if sums["sum"] == ODD));
+    assert!(matches!(read(paid()), Tagged::Paid(Both { first: Sum { sum: ODD }, second: Nothing {} })));
+    assert!(matches!(read::<Both<Kind, Map<String>>>(json!({ "Paid": ODD })).first, Kind::Paid(ODD)));
+}
+
+#[test]
+#[should_panic = "they were rounded"]
 fn known_issue_the_second_of_two_flattened_fields_that_take_one_number_may_round_it() {
     #[derive(Deserialize)]
-    struct Twice {
+    struct Three {
         #[serde(flatten)]
-        exact: BTreeMap<String, u64>,
+        _first: Tagged<Nothing>,
         #[serde(flatten)]
-        float: BTreeMap<String, f64>,
+        _second: Untagged<Sum<u64>>,
+        #[serde(flatten)]
+        _float: Sum<f64>,
     }
-    if let Ok(Twice { exact, float }) = Json::of(&json!({ "sum": ODD })).unwrap().decode() {
-        assert!(float["sum"] as u64 == exact["sum"], "it was rounded");
-    }
+    let paid = Json::of(&json!({ "kind": "Paid", "sum": ODD })).unwrap();
+    let within_an_enum = paid.decode::<Tagged<Both<Untagged<Sum<u64>>, Sum<f64>>>>();
+    let nested = paid.decode::<Both<Both<Sum<u64>, Nothing>, Sum<f64>>>();
+    assert!(
+        paid.decode::<Three>().is_err() || within_an_enum.is_err() || nested.is_err(),
+        "they were rounded"
+    );
 }
 
 /// The least integer that an `f64` cannot hold.
@@ -263,17 +334,9 @@ fn each_number_of_a_long_hidden_value_is_checked_without_reading_it_all_again() 
     #[derive(Deserialize, PartialEq)]
     #[serde(tag = "kind")]
     enum Row {
-        Count {
-            of: u64,
-        },
-        Share {
-            of: f64,
-        },
-        Page {
-            rows: Vec<Counted>,
-            #[serde(flatten)]
-            named: BTreeMap<String, Counted>,
-        },
+        Count { of: u64 },
+        Share { of: f64 },
+        Page { rows: Vec<Counted>, named: BTreeMap<String, Counted> },
     }
     #[derive(Deserialize, PartialEq)]
     struct Counted {
@@ -283,10 +346,10 @@ fn each_number_of_a_long_hidden_value_is_checked_without_reading_it_all_again() 
     }
     let row = |kind| json!({ "row": { "kind": kind, "of": ODD, "ignored": ODD } });
     let mut page = json!({ "kind": "Page", "rows": vec![row("Count"); 500] });
-    (0..500).for_each(|nth| page[format!("n{nth}")] = row("Count"));
+    (0..500).for_each(|nth| page["named"][format!("n{nth}")] = row("Count"));
     assert!(Json::of(&page).unwrap().decode::<Row>().is_ok());
     assert!(ROWS_READ.get() < 10_000, "{}", ROWS_READ.get());
-    for place in ["/rows/321", "/n321"] {
+    for place in ["/rows/321", "/named/n321"] {
         let mut page = page.clone();
         *page.pointer_mut(place).unwrap() = row("Share");
         let refusal = Json::of(&page).unwrap().decode::<Row>().err().unwrap();

@@ -43,6 +43,21 @@ impl<'a> Tree<'a> {
     }
 }
 
+/// No type takes this key, once the reader has made a unit of it.
+pub(super) const TRIPWIRE: &str = "\0a tripwire";
+
+/// What an excerpt adds beside the entry of a map that has the number.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Extra {
+    /// The same entry, before it.
+    Repeat,
+    TripwireBefore,
+    TripwireAfter,
+}
+
+/// The address of an entry's value, and what goes beside it.
+pub(super) type Probe = Option<(usize, Extra)>;
+
 pub(super) struct Excerpts<'a> {
     whole: Tree<'a>,
     most_parts: usize,
@@ -73,15 +88,29 @@ impl<'a> Excerpts<'a> {
         self.whole.longest > self.most_parts && self.kept_keys.insert(key)
     }
 
+    /// The values of maps' entries that have the number at `at`, below the value at `root`.
+    pub fn entries_between(&self, root: usize, at: usize) -> Vec<usize> {
+        let (mut tree, mut entries) = (&self.whole, Vec::new());
+        loop {
+            let passed = tree.parts.partition_point(|(_, part)| address(part.text) <= at);
+            let Some((key, part)) = tree.parts[..passed].last() else { return entries };
+            if key.is_some() && address(part.text) > root {
+                entries.push(address(part.text));
+            }
+            tree = part;
+        }
+    }
+
     /// `at` is the number's address in the whole.
-    pub fn around(&self, at: usize) -> Excerpt {
+    pub fn around(&self, at: usize, probe: Probe) -> Excerpt {
         let mut excerpt = Excerpt::default();
-        self.write(&self.whole, at, &mut excerpt);
+        self.write(&self.whole, at, probe, &mut excerpt);
         excerpt
     }
 
-    fn write(&self, tree: &Tree<'_>, at: usize, to: &mut Excerpt) {
-        if tree.longest <= self.most_parts {
+    fn write(&self, tree: &Tree<'_>, at: usize, probe: Probe, to: &mut Excerpt) {
+        let holds_probe = probe.and_then(|(entry, _)| tree.offset_of(entry)).is_some_and(|offset| offset > 0);
+        if tree.parts.is_empty() || (tree.longest <= self.most_parts && !holds_probe) {
             to.offset = tree.offset_of(at).map_or(to.offset, |offset| to.text.len() + offset);
             return to.text.push_str(tree.text);
         }
@@ -94,8 +123,21 @@ impl<'a> Excerpts<'a> {
         let mut before = &tree.text[..1];
         for (key, part) in places.into_iter().map(|place| &tree.parts[place]) {
             to.text += std::mem::replace(&mut before, ",");
-            to.text.extend(key.as_deref().map(|key| format!("{}:", serde_json::Value::from(key))));
-            self.write(part, at, to);
+            let extra = probe.and_then(|(entry, extra)| (entry == address(part.text)).then_some(extra));
+            let label = |key: &str| format!("{}:", serde_json::Value::from(key));
+            if extra == Some(Extra::TripwireBefore) {
+                to.text += &format!("{}null,", label(TRIPWIRE));
+            }
+            if extra == Some(Extra::Repeat) {
+                to.text.extend(key.as_deref().map(label));
+                self.write(part, at, None, to);
+                to.text.push(',');
+            }
+            to.text.extend(key.as_deref().map(label));
+            self.write(part, at, probe, to);
+            if extra == Some(Extra::TripwireAfter) {
+                to.text += &format!(",{}null", label(TRIPWIRE));
+            }
         }
         to.text += &tree.text[tree.text.len() - 1..];
     }

@@ -75,7 +75,10 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Exact<D> {
             Some(Number::Unsigned(long)) => visitor.visit_u128(long),
             Some(Number::Negative(long)) => visitor.visit_i128(long),
             Some(Number::Float(float)) => visitor.visit_f64(float),
-            None => text.deserialize_any(Exact(visitor, Want::Buffer)).map_err(Error::custom),
+            None => {
+                let read = || text.deserialize_any(Exact(visitor, Want::Buffer));
+                rounding::buffer(text, read).map_err(Error::custom)
+            }
         }
     }
 
@@ -167,6 +170,9 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Exact<V> {
     }
 
     fn visit_str<E: Error>(self, text: &str) -> Result<V::Value, E> {
+        if matches!(self.1, Want::FlattenedKey | Want::BufferKey) && rounding::is_tripwire(text) {
+            return self.0.visit_unit();
+        }
         self.0.visit_str(self.1.unescape(text)?)
     }
 
@@ -225,6 +231,12 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Exact<A> {
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Fault> {
+        // Only a struct with a flattened field asks for a map, and then buffers a value.
+        if self.1 == Want::CollectionKey && rounding::is_buffer::<S::Value>() {
+            let text: &RawValue = self.0.next_value().map_err(Error::custom)?;
+            let value = rounding::flattened(text, || Exact(seed, Want::Any).deserialize(text));
+            return value.map_err(Error::custom);
+        }
         self.0.next_value_seed(Exact(seed, Want::Any)).map_err(Error::custom)
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Rounding leaves no trace, and a refusal does not say whether another type then took the number. So the value is read again
 //! for each such number, with a stand-in in its place. Each type that is offered the stand-in names itself in an error.
+//!
+//! A flattened map or enum leaves its entries to the next flattened field, which no trial reaches. So a number that one of
+//! them takes must be one that every float holds.
 
 use std::{cell::RefCell, collections::HashSet, ops::Range};
 
@@ -13,7 +16,7 @@ use serde::{
 use serde_json::value::RawValue;
 
 use super::{
-    excerpt::{Excerpts, address},
+    excerpt::{Excerpts, Extra, TRIPWIRE, address},
     hidden::Fault,
     number,
 };
@@ -37,12 +40,18 @@ pub(super) enum Offered {
     /// Its bits.
     Fraction(u64),
     StandIn,
+    /// As a tripwire is.
+    Unit,
 }
 
 /// A buffered number.
 struct Suspect {
     at: usize,
     text: Box<RawValue>,
+    /// The address of the value that has it, if that is left to flattened fields.
+    entry: Option<usize>,
+    /// The address of the outermost value that went to its buffer.
+    buffer: usize,
     /// The complaints from its copying until the type that had it copied was read.
     complaints: Range<usize>,
 }
@@ -72,12 +81,13 @@ pub(super) fn note_mismatch(found: Unexpected<'_>, wanted: &dyn Expected) {
         Unexpected::Signed(whole) => Some(Offered::Whole(whole.into())),
         Unexpected::Float(float) => Some(Offered::Fraction(float.to_bits())),
         Unexpected::NewtypeStruct | Unexpected::Str(STAND_IN_TEXT) => Some(Offered::StandIn),
+        Unexpected::Unit => Some(Offered::Unit),
         _ => None,
     };
     complain(Complaint::Mismatch { number, wanted: wanted.to_string() });
 }
 
-fn is_buffer<T>() -> bool {
+pub(super) fn is_buffer<T>() -> bool {
     let name = std::any::type_name::<T>();
     name.starts_with("serde") && name.contains("::Content")
 }
@@ -89,7 +99,13 @@ pub(super) fn note_number<T>(text: &RawValue) -> Option<StandIn> {
     }
     READING.with_borrow_mut(|reading| {
         let (at, now) = (address(text.get()), reading.complaints.len());
-        reading.buffered.push(Suspect { at, text: text.to_owned(), complaints: now..now });
+        reading.buffered.push(Suspect {
+            at,
+            text: text.to_owned(),
+            entry: None,
+            buffer: at,
+            complaints: now..now,
+        });
         reading.replaced.and_then(|(replaced, stand_in)| (replaced == at).then_some(stand_in))
     })
 }
@@ -108,6 +124,28 @@ pub(super) fn within<T, E>(read: impl FnOnce() -> Result<T, E>) -> Result<T, E> 
         close(first);
     }
     value
+}
+
+/// Buffers a value for flattened fields.
+pub(super) fn flattened<T>(value: &RawValue, read: impl FnOnce() -> T) -> T {
+    marking(read, |suspect| suspect.entry = Some(address(value.get())))
+}
+
+/// Reads a list or a map for a visitor that takes anything.
+pub(super) fn buffer<T>(value: &RawValue, read: impl FnOnce() -> T) -> T {
+    marking(read, |suspect| suspect.buffer = address(value.get()))
+}
+
+/// Marks the numbers that `read` buffers.
+fn marking<T>(read: impl FnOnce() -> T, mark: impl Fn(&mut Suspect)) -> T {
+    let first = READING.with_borrow(|reading| reading.buffered.len());
+    let value = read();
+    READING.with_borrow_mut(|reading| reading.buffered.iter_mut().skip(first).for_each(mark));
+    value
+}
+
+pub(super) fn is_tripwire(key: &str) -> bool {
+    key == TRIPWIRE && READING.with_borrow(|reading| reading.replaced.is_some())
 }
 
 fn observe<T>(
@@ -150,15 +188,64 @@ fn check(json: &str, real: &Reading, read: &dyn Fn(&str) -> Result<(), Fault>) -
         let offers = offers_in(trial.iter().take(if repeats { made.len() + 1 } else { usize::MAX }));
         suspect.check_floats(&offers)?;
         check_taken(&offers_in(&trial))?;
+        let (mut stand_in, mut taker) = (StandIn::OF_NO_TYPE, taker_in(&trial).map(str::to_owned));
         // A flattened map leaves its entries to the next flattened field too, but its refusal has ended the trial.
         if let Some(place) = offers.iter().position(|to| *to == ANY_VALUE) {
-            let trial = try_stand_in(excerpts, (suspect.at, StandIn::Text), read);
+            stand_in = StandIn::Text;
+            let trial = try_stand_in(excerpts, (suspect.at, stand_in), read);
+            taker = taker_in(&trial).map(str::to_owned);
             let offers = offers_in(&trial);
             suspect.check_floats(&offers)?;
             check_taken(offers.get(place..).unwrap_or_default())?;
         }
+        if let Some(taker) = taker
+            && number::single(&suspect.text).is_err()
+            && is_passed_on(excerpts, suspect, (stand_in, &taker), read)
+        {
+            return Err(Fault::custom(format_args!(
+                "a flattened map or enum takes the number {}, and leaves it to any later flattened field, whose \
+                 float would round it; use a named field, a flattened struct with no flattened field of its own, \
+                 or a flattened map of `serde_json::Value`",
+                suspect.text
+            )));
+        }
     }
     Ok(())
+}
+
+/// Whether the first type to be given the number is within a flattened field that leaves it to later ones.
+///
+/// A struct takes its entries away, and looks at no others. A map or an enum looks at all, so a tripwire stops it.
+fn is_passed_on(
+    excerpts: &Excerpts<'_>,
+    suspect: &Suspect,
+    (stand_in, taker): (StandIn, &str),
+    read: &dyn Fn(&str) -> Result<(), Fault>,
+) -> bool {
+    let trial = |entry, extra| {
+        let excerpt = excerpts.around(suspect.at, Some((entry, extra)));
+        let replaced = address(&excerpt.text) + excerpt.offset;
+        observe(Some((replaced, stand_in)), || read(&excerpt.text)).1.complaints
+    };
+    let is_reached = |entry, extra| taker_in(&trial(entry, extra)) == Some(taker);
+    // Only a map takes a key twice.
+    let is_map = |entry| is_reached(entry, Extra::Repeat);
+    let looks_at_all =
+        |entry| !is_reached(entry, Extra::TripwireBefore) && is_reached(entry, Extra::TripwireAfter);
+    // Within a buffer, a flattened map's keys go through a struct first.
+    let is_behind_struct = |entry| {
+        let complaints = trial(entry, Extra::TripwireBefore);
+        let mut tripped = complaints.iter().filter_map(Complaint::of_unit).peekable();
+        tripped.peek().is_some() && tripped.all(|wanted| wanted == FIELD_NAME)
+    };
+    let buffered = excerpts.entries_between(suspect.buffer, suspect.at);
+    suspect.entry.is_some_and(|entry| is_map(entry) || looks_at_all(entry))
+        || buffered.into_iter().any(|entry| is_map(entry) && is_behind_struct(entry))
+}
+
+/// The first type, other than `Value`, that refused the stand-in.
+fn taker_in(trial: &[Complaint]) -> Option<&str> {
+    offers_in(trial).into_iter().find(|to| *to != ANY_VALUE)
 }
 
 /// The types that refused the stand-in.
@@ -173,7 +260,7 @@ fn try_stand_in(
     read: &dyn Fn(&str) -> Result<(), Fault>,
 ) -> Vec<Complaint> {
     loop {
-        let excerpt = excerpts.around(at);
+        let excerpt = excerpts.around(at, None);
         let replaced = address(&excerpt.text) + excerpt.offset;
         let (result, mut trial) = observe(Some((replaced, stand_in)), || read(&excerpt.text));
         let is_blocked = result.is_err() && trial.complaints.iter().all(|it| it.of_stand_in().is_none());
@@ -197,6 +284,10 @@ impl Complaint {
         } else {
             None
         }
+    }
+
+    fn of_unit(&self) -> Option<&str> {
+        self.of_number().and_then(|(number, wanted)| (number == Offered::Unit).then_some(wanted))
     }
 
     fn of_stand_in(&self) -> Option<&str> {
@@ -229,6 +320,8 @@ impl Suspect {
 
 /// What `serde_json::Value` says that it wants.
 const ANY_VALUE: &str = "any valid JSON value";
+/// What a derived struct says that it wants for a key.
+const FIELD_NAME: &str = "field identifier";
 const STAND_IN_TEXT: &str = "\0a number's stand-in";
 
 #[derive(Clone, Copy)]
