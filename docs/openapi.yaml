@@ -185,12 +185,12 @@ components:
             type: object
             required: [result]
             additionalProperties: false
-            properties: { result: { $ref: "#/components/schemas/Value" } }
+            properties: { result: { $ref: "#/components/schemas/Value" }, restored: { $ref: "#/components/schemas/Restored" } }
     Pending:
       description: The call is saved, and still open.
       content:
         application/json:
-          schema: { type: object, required: [pending], additionalProperties: false, properties: { pending: { const: true } } }
+          schema: { type: object, required: [pending], additionalProperties: false, properties: { pending: { const: true }, restored: { $ref: "#/components/schemas/Restored" } } }
     Done:
       description: The change is saved.
       content:
@@ -236,7 +236,13 @@ components:
       type: object
       required: [error]
       additionalProperties: false
-      properties: { error: { $ref: "#/components/schemas/Error" } }
+      properties: { error: { $ref: "#/components/schemas/Error" }, restored: { $ref: "#/components/schemas/Restored" } }
+    Restored:
+      description: The store was restored, and lacks any idempotency key that first came between these times, in milliseconds since 1970.
+      type: object
+      required: [from, at]
+      additionalProperties: false
+      properties: { from: { type: integer }, at: { type: integer } }
     Error:
       type: object
       required: [code, effect, message, retry]

@@ -84,6 +84,9 @@ impl Outcome {
             serde_json::to_writer(&mut *out, &error).expect("an error serialises");
             error.http_status()
         });
+        if matches!(self.asked, Asked::KeyedCall | Asked::KeyLookUp) {
+            shared.restored.write(out);
+        }
         out.extend_from_slice(b"}\n");
         if let Some(charge) = &mut self.charge {
             charge.add(out.len() - start);

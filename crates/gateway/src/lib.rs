@@ -24,6 +24,7 @@ mod port;
 mod proofs;
 mod relay;
 mod requests;
+mod restored;
 mod roaming;
 mod server;
 mod session;

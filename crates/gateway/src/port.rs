@@ -140,6 +140,7 @@ pub(crate) struct Shared {
     pub roaming: Arc<Roaming>,
     pub scrapes: Scrapes,
     pub throttle: Throttle,
+    pub restored: crate::restored::LastRestore,
     /// How many have been opened.
     pub streams: AtomicU64,
     pub answered: AtomicU64,
@@ -174,6 +175,7 @@ impl Port {
             roaming: Arc::default(),
             scrapes: Scrapes::default(),
             throttle: Throttle::default(),
+            restored: Default::default(),
             streams: AtomicU64::new(0),
             answered: AtomicU64::new(0),
             refused_busy: AtomicU64::new(0),

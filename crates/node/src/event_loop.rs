@@ -122,6 +122,7 @@ impl EventLoop {
     }
 
     fn review_refusal(&mut self) {
+        self.running.iter().for_each(|it| self.port.set_restored(it.engine.kernel().restored()));
         let refusal = self.running.as_ref().and_then(|it| it.engine.kernel().refusal_of_clients());
         if refusal != self.refusal {
             self.port.set_refusal(refusal.clone());

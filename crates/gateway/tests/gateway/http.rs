@@ -84,6 +84,28 @@ async fn a_reused_key_is_not_mistaken_for_the_earlier_call_that_is_pending() {
 }
 
 #[tokio::test]
+async fn after_a_restore_each_answer_about_a_key_names_it() {
+    let mut stage = Stage::new();
+    let restored = vatkeep_kernel::Restored { from: vatkeep_abi::Time(1000), at: vatkeep_abi::Time(9000) };
+    let null = || Reply::Outcome(Ok(vatkeep_kernel::ClientValue { body: vec![0xf6], refs: vec![] }));
+    let lost = || Reply::Refused(Refusal::KeyMayBeLost { restored_s: 1, lost_s: 8 });
+    for (restored, request, reply, is_named) in [
+        (Some(restored), "POST URL/m?key=k", null(), true),
+        (Some(restored), "GET URL?key=k", lost(), true),
+        (Some(restored), "POST URL/m", null(), false),
+        (None, "POST URL/m?key=k", null(), false),
+    ] {
+        stage.port.set_restored(restored);
+        let response = stage.http(request, "", b"");
+        stage.answer(reply).await;
+        let body: serde_json::Value = serde_json::from_str(&response.await.unwrap().body).unwrap();
+
+        let named = is_named.then(|| serde_json::json!({ "from": 1000, "at": 9000 }));
+        assert_eq!(body.get("restored"), named.as_ref(), "{request}");
+    }
+}
+
+#[tokio::test]
 async fn a_failed_look_up_never_says_that_the_call_did_not_run() {
     let mut stage = Stage::new();
     let response = stage.http("GET URL?key=k", "", b"");
