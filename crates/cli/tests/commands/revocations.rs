@@ -2,6 +2,8 @@
 
 use std::{fs, net::SocketAddr};
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use vatkeep_local::{Network, Options, Slot};
 
 use crate::harness::{At, Workshop, World, eventually_within};
@@ -40,12 +42,17 @@ async fn until_listed(at: &At, text: &str) {
     eventually_within(20, async || fs::read_to_string(&list).is_ok_and(|it| it.contains(text))).await;
 }
 
-/// What a client with no patience is told, at this copy.
+/// What one try of a client is told, at this copy.
 async fn answer(at: &At, url: &str) -> String {
-    let address = vatkeep_node::Dir::new(&at.0).config().unwrap().client_url();
+    let address = vatkeep_node::Dir::new(&at.0).config().unwrap().client_listen;
     let token = url.rsplit('/').next().unwrap();
-    let ran = at.run(format_args!("call {address}/v1/refs/{token} address --read --timeout 2")).await;
-    if ran.code == Some(0) || ran.err.contains("NoSuchMethod") { "served".into() } else { ran.err }
+    let head = format!("POST /v1/refs/{token}/summary HTTP/1.1\r\nHost: kernel\r\nConnection: close");
+    let request = format!("{head}\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n[]");
+    let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket.read_to_string(&mut response).await.unwrap();
+    let has_reached_its_vat = ["HTTP/1.1 200", "HTTP/1.1 422"].iter().any(|it| response.starts_with(it));
+    if has_reached_its_vat { "served".into() } else { response }
 }
 
 async fn assert_suspended(at: &At, url: &str) {
