@@ -364,5 +364,11 @@ async fn end_fence(site: &Site, slots: &[Slot]) -> Result<()> {
         slots
             .iter()
             .try_for_each(|slot| site.network.new_incarnation(*slot).and_then(|()| site.network.start(*slot)))
-    })
+    })?;
+    // What an earlier release listed of revocations is not known to be whole.
+    if site.upgrade {
+        site.network.ready(kernel).await?;
+        site.network.keep_urls(kernel).await?;
+    }
+    Ok(())
 }
