@@ -12,6 +12,9 @@ secret: ""
 # A Secret of type kubernetes.io/tls, for the client port.
 tlsSecret: ""
 
+# 3, or 2. A pair loses nothing with a volume, but serves nothing while either pod is away. Choose it at the install.
+copies: 3
+
 # Where clients reach each copy. Default: the pods' names in the cluster.
 clientUrls: []
 # More tables for kernel.toml, such as [archive] or [limits].

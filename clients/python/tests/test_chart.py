@@ -89,12 +89,14 @@ def render(home: Path, *more: str) -> dict[str, Any]:
 
 
 @pytest.fixture
-def pods(tmp_path: Path) -> Iterator[list[Pod]]:
+def pods(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[list[Pod]]:
     run(PROGRAM, "init", tmp_path / "bank")
-    request = "openssl req -x509 -newkey ed25519 -nodes -keyout tls.key -out tls.crt -subj /CN=test"
-    run(*request.split(), cwd=tmp_path)
+    certify = "openssl req -x509 -newkey ed25519 -nodes -keyout tls.key -out tls.crt -subj /CN=test"
+    run(*certify.split(), cwd=tmp_path)
     network = f"127.{random.randrange(100, 255)}.{random.randrange(255)}"
-    pods = [Pod(tmp_path, render(tmp_path), network, index) for index in range(3)]
+    objects = render(tmp_path, *getattr(request, "param", []))
+    count = objects["StatefulSet"]["spec"]["replicas"]
+    pods = [Pod(tmp_path, objects, network, index) for index in range(count)]
     try:
         eventually(lambda: all(pod.passes("startupProbe") for pod in pods))
         assert not any(pod.passes("readinessProbe") for pod in pods)
@@ -139,6 +141,19 @@ def test_three_pods_outlast_a_rolling_restart_and_a_lost_volume(tmp_path: Path, 
     assert all(pod.passes("livenessProbe") for pod in pods)
 
 
+@pytest.mark.parametrize("pods", [["--set", "copies=2"]], indirect=True)
+def test_a_pair_must_be_asked_for_and_outlasts_either_volume(tmp_path: Path, pods: list[Pod]) -> None:
+    assert (len(pods), render(tmp_path)["StatefulSet"]["spec"]["replicas"]) == (2, 3)
+    with pytest.raises(subprocess.CalledProcessError):
+        render(tmp_path, "--set", "copies=1")
+    for pod in pods:
+        pod.stop()
+        shutil.rmtree(pod.env["VATKEEP_DIR"])
+        pod.start()
+        eventually(lambda: all(pod.passes("readinessProbe") for pod in pods))
+    eventually(lambda: any("asker" in pod.exec("vatkeep vat list").stdout for pod in pods))
+
+
 def test_a_restart_takes_no_copy_while_another_is_down_and_the_leader_last(
     tmp_path: Path, pods: list[Pod]
 ) -> None:
@@ -158,6 +173,8 @@ def test_a_restart_takes_no_copy_while_another_is_down_and_the_leader_last(
         for line in script.stdout or []:
             code, text = 0, ""
             match line.split():
+                case ["--namespace=pay", "get", "statefulset", "bank", *_]:
+                    text = str(len(pods))
                 case ["--namespace=pay", "delete", "pod", name]:
                     deleted.append(pod := pods[int(name[-1])])
                     assert all(other.passes("readinessProbe") for other in pods if other is not pod)

@@ -33,7 +33,7 @@ impl OneCopy {
     /// Call it before the roster changes. A kernel lists an address for each copy, which the chart has yet to make.
     pub fn check(self, operator: &Operator, seen: &History, after: &Roster) -> Result<()> {
         self.remember(&operator.dir)?;
-        let lists_copies = after.member(operator.config.id).is_some_and(|own| own.addresses.len() >= 3);
+        let lists_copies = after.member(operator.config.id).is_some_and(|own| own.addresses.len() > 1);
         let has_copies = operator.config.copies.is_some() || lists_copies;
         let is_leaving = is_on_one_machine(&seen.in_force()) && !is_on_one_machine(after);
         ensure!(

@@ -13,3 +13,8 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- $urls := (first .).Values.clientUrls -}}
 {{- if $urls }}{{ index $urls (last .) }}{{ else }}https://{{ include "vatkeep.host" . }}:7401{{ end }}
 {{- end }}
+
+{{- define "vatkeep.copies" -}}
+{{- $copies := toString .Values.copies -}}
+{{- if has $copies (list "2" "3") }}{{ $copies }}{{ else }}{{ fail "copies is 2 or 3" }}{{ end }}
+{{- end }}

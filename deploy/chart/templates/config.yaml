@@ -6,7 +6,7 @@ metadata:
 data:
   {{- (.Files.Glob "files/*").AsConfig | nindent 2 }}
   roster.toml: {{ required "set roster" .Values.roster | toJson }}
-  {{- range $this := until 3 }}
+  {{- range $this := until (include "vatkeep.copies" $ | int) }}
   kernel-{{ $this }}.toml: |
     id = {{ required "set id" $.Values.id | toJson }}
     name = {{ required "set name" $.Values.name | toJson }}
@@ -22,7 +22,7 @@ data:
     [copies]
     this = {{ add1 $this }}
     listen = "0.0.0.0:7402"
-    {{- range until 3 }}
+    {{- range until (include "vatkeep.copies" $ | int) }}
 
     [[copies.member]]
     number = {{ add1 . }}

@@ -4,7 +4,7 @@ metadata:
   name: {{ .Release.Name }}
   labels: {{- include "vatkeep.labels" . | nindent 4 }}
 spec:
-  replicas: 3
+  replicas: {{ include "vatkeep.copies" . }}
   serviceName: {{ .Release.Name }}
   podManagementPolicy: Parallel
   # A rolling update would stop one copy while another is down, and the leader at any point. The script `restart` does neither.

@@ -14,7 +14,7 @@ spec:
     - { name: copies, port: 7402 }
     - { name: monitor, port: 7403 }
 {{- if .Values.publicServiceType }}
-{{- range until 3 }}
+{{- range until (include "vatkeep.copies" $ | int) }}
 ---
 apiVersion: v1
 kind: Service

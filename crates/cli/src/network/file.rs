@@ -185,9 +185,9 @@ impl NetworkFile {
         for (index, kernel) in self.kernels.iter().enumerate() {
             let key = |key: &str| format!("kernel.{index}.{key}");
             require(
-                matches!(kernel.machines.len(), 1 | 3 | 4),
+                (1..=4).contains(&kernel.machines.len()),
                 key("machines"),
-                "list one for each of 1, 3 or 4 copies",
+                "list one for each of 1 to 4 copies",
             )?;
             for machine in &kernel.machines {
                 require(
@@ -220,10 +220,13 @@ impl NetworkFile {
             let places = self.places(kernel);
             let spans = spans || kernel.copies.is_none() && !places.iter().all(Place::is_loopback);
             let copies = kernel.copies.unwrap_or(if spans { listed.max(3) } else { listed });
-            require(matches!(copies, 1 | 3 | 4), key("copies"), "a kernel has 1, 3 or 4 copies")?;
+            require((1..=4).contains(&copies), key("copies"), "a kernel has 1 to 4 copies")?;
             let problem = match kernel.copies {
-                None if spans => format!("{NEEDS_COPIES}; list three machines, or write `copies = 1`"),
-                _ => format!("list one machine for each of its {copies} copies"),
+                None if listed == 2 => {
+                    "a pair serves nothing while either copy is away; list three machines, or write `copies = 2`".into()
+                }
+                None => format!("{NEEDS_COPIES}; list three machines, or write `copies = 1`"),
+                Some(_) => format!("list one machine for each of its {copies} copies"),
             };
             require(listed == copies, key("machines"), problem)?;
 

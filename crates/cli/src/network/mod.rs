@@ -40,7 +40,7 @@ use crate::{Exit, charter, vat};
 #[derive(clap::Args)]
 pub struct Apply {
     file: PathBuf,
-    /// Which of the kernel's three copies this directory is, the first time
+    /// Which of the kernel's copies this directory is, the first time
     #[arg(long, value_name = "NUMBER")]
     copy: Option<u64>,
     /// First join the network of this invitation, as `vatkeep join` does
@@ -197,7 +197,9 @@ impl Apply {
         let (was, numbers) = (operator.config.copies.as_ref().map(|copies| copies.this), kernel.numbers());
         let copy = match (&numbers[..], was, self.copy) {
             ([only], None, _) => *only,
-            ([_], ..) => bail!("the file gives {} one copy, but this directory is one of three", kernel.name),
+            ([_], ..) => {
+                bail!("the file gives {} one copy, but this directory is one of several", kernel.name)
+            }
             (_, Some(was), Some(asked)) if was != asked => bail!("this directory is already copy {was}"),
             (_, Some(copy), _) | (_, None, Some(copy)) => copy,
             _ => bail!("say with --copy which of {}'s copies {numbers:?} this directory is", kernel.name),

@@ -116,7 +116,7 @@ async fn a_mistake_names_its_line_and_key_and_changes_nothing() {
             "['far']",
             "line 9, key `kernel.0.machines`: a network that spans machines needs three copies",
         ),
-        ("['box']", "['box', 'box']", "line 15, key `kernel.1.machines`"),
+        ("['box']", "['box', 'box', 'box', 'box', 'box']", "line 15, key `kernel.1.machines`"),
         ("to = [\"alpha\"]", "to = [\"gamma\"]", "line 38, key `reference.0.to`"),
         (
             "\"example:escrow\"",
@@ -200,6 +200,28 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
         (new.run(format_args!("copies hand-over {}", old + 1)).await, drop(turn))
     };
     assert_eq!(tokio::join!(follower.ok("apply network.toml"), move_the_lead).0, "Nothing to change.");
+}
+
+#[tokio::test]
+async fn two_machines_make_a_pair_only_if_the_file_says_so() {
+    let mut shop = Workshop::new();
+    let (first, second) = (shop.init("alpha").await, shop.home("second"));
+    let copied = std::process::Command::new("cp").arg("-a").args([&first.0, &second.0]).status();
+    assert!(copied.unwrap().success());
+    let kernel = entry(&first, &format!("machines = ['a', 'b']\nport = {}", shop.ports(3))).await;
+    let file = format!("version = 1\n[machines]\na = '127.0.0.1'\nb = '127.0.0.2'\n{kernel}");
+    first.put("network.toml", &file);
+    first.refuses("apply network.toml --copy 1", "write `copies = 2`").await;
+
+    let mut running = Vec::new();
+    for (at, copy) in [(&first, 1), (&second, 2)] {
+        at.put("network.toml", format!("{file}\ncopies = 2"));
+        at.ok(format_args!("apply network.toml --copy {copy}")).await;
+        running.push(shop.start(at));
+    }
+    first.until("copies status --wait", "leader").await;
+    assert_eq!(first.json("copies status").await["copies"].as_array().unwrap().len(), 2);
+    first.ok("vat deploy questions example:questions").await;
 }
 
 #[tokio::test]
