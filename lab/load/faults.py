@@ -13,7 +13,7 @@ from collections.abc import Callable
 from typing import Any
 
 from net import PROGRAM, Copy, Kernel, Scheme, Wire, each, now, sh, sleep, until, wall
-from record import ARGS, FAMILIES, STOP, ask, note
+from record import ARGS, EVENTS, FAMILIES, STOP, ask, note
 
 KINDS = {
     "plain": [
@@ -67,6 +67,9 @@ class Nemesis:
                     [[self.dice.choice(self.net.hubs), self.dice.choice(self.net.banks)]] * 2
                     + [self.dice.sample(self.net.parties, self.dice.choice([2, 3]))]
                 )
+            elif kind == "restore" and not any(it["e"] == "loss" for it in EVENTS):
+                # So that even a short run has recovered lines to judge.
+                kernels = [self.dice.choice(self.net.banks)]
             elif kind == "timeout_in_outage":
                 kernels = [self.dice.choice(self.net.hubs), self.dice.choice(self.net.banks)]
             elif kind == "suspend":
