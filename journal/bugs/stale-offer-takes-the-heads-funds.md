@@ -3,6 +3,6 @@
 - **How it showed:** An order of 1 was offered from an empty account while the hub was away. One of 1,000 was queued ahead of it, 1,000 came, and the 1 was paid.
 - **Cause:** An offer asked the ledger whether there were funds, and could do so long after it left. Reading found two more ways: a pass went on behind an order that it had passed though a new head had come, and a restored bank chose its next order before it had its log back.
 - **Fix:** No offer leaves until the ledger shows its funds and the queue is whole, and no newcomer is ahead of it. One that has left is the head, and is listed so.
-- **What failed:** With only the check of funds, a short order to a mistyped bank would hold up the queue until its deadline. So the hub vets a short order once, which cannot pay it.
-- **Cost:** A short order from a frozen account, or to a missing one, is now refunded only once it is funded.
+- **What failed:** With only the check of funds, a short order to a mistyped bank would hold up the queue until its deadline. So the hub vets a short order once, which cannot pay it. The comparison with 0.7.0 then showed the same of an order over its account's limit, so the bank reads the controls too.
+- **Cost:** A short order to a frozen or missing account is now refunded only once it is funded.
 - **Test:** `what_was_queued_while_the_hub_was_away_does_not_take_the_heads_funds` and the three after it in vats/payments/tests/payments/queues.rs.

@@ -252,10 +252,39 @@ impl Service {
     }
 }
 
-/// Whether it needs funds at all, and the hub would take it with them.
+/// As much of an account's controls as bears on a debit.
+#[record]
+struct Controls {
+    frozen: Option<String>,
+    closed: bool,
+    limits: Limits,
+    paid_today: u64,
+}
+
+#[record]
+struct Limits {
+    payment: Option<u64>,
+    day: Option<u64>,
+}
+
+impl Controls {
+    fn decline(&self, amount: u64) -> bool {
+        let is_frozen = self.frozen.as_ref().is_some_and(|it| it != "credits");
+        let is_too_large = self.limits.payment.is_some_and(|most| amount > most);
+        let is_over_day = self.limits.day.is_some_and(|most| self.paid_today.saturating_add(amount) > most);
+        self.closed || is_frozen || is_too_large || is_over_day
+    }
+}
+
+/// Whether it needs funds at all, and its ledger and the hub would take it with them.
 async fn is_only_short(bank: Ref<Bank>, kept: &Kept) -> Result<bool> {
-    let ledger = bank.read(|bank| bank.place.party);
-    if ledger.call::<bool>("is_unlimited", (kept.payment.account,)).await? {
+    let (ledger, account) = (bank.read(|bank| bank.place.party), kept.payment.account);
+    let (is_unlimited, controls) = join(
+        ledger.call::<bool>("is_unlimited", (account,)),
+        ledger.call::<Controls>("controls", (account,)),
+    )
+    .await;
+    if is_unlimited? || controls?.decline(kept.payment.amount.unsigned_abs()) {
         return Ok(false);
     }
     let vetted = match switch(bank).await {

@@ -278,15 +278,15 @@ fn a_name_that_has_passed_to_another_ledger_hides_no_pending_row() {
 }
 
 #[test]
-fn a_row_whose_escrow_was_lost_as_it_paid_is_not_paid_again_under_another_name() {
+fn a_row_whose_escrow_was_cut_off_as_it_paid_is_not_paid_again_under_another_name() {
     let mut paid = 0;
-    for steps in 20..140 {
+    for steps in 0..40 {
         let world = World::new();
         let mut scheme = Scheme::new(&world);
         connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
         scheme.banks[0].pay_row(order_to(BY_ALIAS, "branch", 1, 300), None);
         (0..steps).for_each(|_| _ = world.step());
-        world.crash(scheme.centre.kernel);
+        world.cut(scheme.centre.kernel, scheme.kernels[0]);
         world.advance(2 * A_WHILE);
         if [0, 2].map(|it| scheme.ledgers[it].balance(1).wait().unwrap().balance) == [700, 1300] {
             respell_at_a_hub_with_another_branch(&mut scheme);
@@ -307,4 +307,17 @@ fn a_respelt_row_that_comes_by_pay_is_not_paid_again() {
     assert_eq!(pay(order(BY_ALIAS, "bo@south", 301)), "error: paid_before");
     assert_eq!(pay(order(BY_ALIAS, "bo@south", 300)), "committed");
     assert_eq!(scheme.balances(), [700, 1300, 1000]);
+}
+
+#[test]
+#[should_panic = "an unpaid payee is called paid"]
+fn known_issue_a_name_that_has_passed_to_another_ledger_takes_its_paid_rows_along() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
+    scheme.banks[0].pay_row(order_to(BY_ALIAS, "branch", 1, 300), None).wait().unwrap();
+    scheme.move_to_a_spare_hub();
+    connect(scheme.centre.escrow, "branch", scheme.ledgers[1]);
+    let said = fate(scheme.banks[0].pay_row(order_to(BY_NUMBER, "branch", 1, 300), None).wait());
+    assert!(said != "committed" || scheme.balances()[1] == 1300, "an unpaid payee is called paid");
 }

@@ -393,3 +393,22 @@ fn known_issue_a_queued_payment_that_has_left_times_out_long_before_its_deadline
     world.restart(scheme.kernels[1]);
     assert_eq!(scheme.fates(["rent"]), ["committed"]);
 }
+
+#[test]
+fn a_short_payment_that_its_accounts_controls_decline_holds_up_no_other() {
+    use settlement::Limits;
+    for limits in
+        [Limits { payment: Some(100), ..Limits::default() }, Limits { day: Some(100), ..Limits::default() }]
+    {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        scheme.ledgers[0].limit_account(1, limits).wait().unwrap();
+        scheme.queue_to("large", "south", 5000, 9);
+        scheme.queue_to("rent", "south", 10, 0);
+        assert_eq!(scheme.fates(["large", "rent"]), ["refunded over_account_limit", "committed"]);
+        scheme.ledgers[0].limit_account(1, Limits::default()).wait().unwrap();
+        scheme.ledgers[0].freeze(1, None).wait().unwrap();
+        scheme.queue_to("late", "south", 5000, 0);
+        assert_eq!(scheme.fates(["late"]), ["refunded frozen"]);
+    }
+}
