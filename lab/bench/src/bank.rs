@@ -173,7 +173,7 @@ impl Bank {
     }
 
     /// Counts a deal as committed.
-    fn expect(&self, deal: &Deal) {
+    pub fn expect(&self, deal: &Deal) {
         for &(choice, account, amount) in &deal.legs {
             let ledger = &self.ledgers[self.escrows[deal.escrow].ledgers[choice].0];
             ledger.changes[account as usize].fetch_add(amount, Relaxed);
@@ -190,7 +190,7 @@ impl Bank {
         }
     }
 
-    fn request(&self, deal: &Deal, id: &str, timeout: Option<Duration>) -> Result<Request> {
+    pub fn request(&self, deal: &Deal, id: &str, timeout: Option<Duration>) -> Result<Request> {
         let Escrow { object, ledgers } = &self.escrows[deal.escrow];
         let leg = |&(choice, account, amount): &(usize, u64, i64)| Leg {
             ledger: ledgers[choice].1,

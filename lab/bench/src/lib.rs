@@ -19,6 +19,7 @@ mod flow;
 mod hog;
 mod hub;
 mod members;
+mod overload;
 mod pair;
 mod peers;
 mod plant;
@@ -57,6 +58,8 @@ enum Benchmark {
     Pair(pair::Args),
     /// Swaps through the client interface: alone, at saturation and beyond it.
     Settle(settle::Args),
+    /// Two and five times saturation, from clients that repeat and never back off.
+    Overload(overload::Args),
     /// A swap's wait and cost by each protocol, alone and under load.
     Protocols(protocols::Args),
     /// Swaps at a steady rate with `--rtt-ms` between copies too, beside a bare probe of the same rounds and hops.
@@ -108,6 +111,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         match &args.benchmark {
             Benchmark::Pair(args) => pair::run(args, rig, out).await,
             Benchmark::Settle(args) => settle::run(args, rig, out).await,
+            Benchmark::Overload(args) => overload::run(args, rig, out).await,
             Benchmark::Rounds(args) => rounds::run(args, rig, out).await,
             Benchmark::Probe(args) => tokio::task::block_in_place(|| rounds::probe_across(args, rig, out)),
             Benchmark::Protocols(args) => protocols::run(args, rig, out).await,

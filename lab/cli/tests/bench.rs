@@ -44,6 +44,13 @@ fn every_balance_is_right_after_saturation_and_overload() {
 }
 
 #[test]
+fn no_payment_is_lost_or_disowned_among_clients_that_repeat() {
+    let args = "overload --links near --times 3 --windows 300 --connections 300 --saturate-s 0.5 \
+        --overload-s 2 --calm-s 1 --accounts 1000";
+    bench(args, "goodput_ratio max_rss_mib");
+}
+
+#[test]
 fn a_swap_with_hold_objects_stays_at_nine_cranks() {
     let args = "settle --hold-swaps --accounts 300 --seconds 1 --window 32 --lone 5 --overload-s 0";
     assert_eq!(bench(args, "cranks_per_swap")["cranks_per_swap"].as_f64(), Some(9.0));
