@@ -21,7 +21,7 @@ use self::http::Callers;
 use self::streams::Streams;
 use crate::apart;
 use crate::bank::Bank;
-use crate::report::Report;
+use crate::report::{MIB, Report};
 use crate::rig::{self, Plan, Rig};
 use crate::waits::{Waits, s_since, seconds, until};
 
@@ -34,8 +34,8 @@ const LEAD_IN: Duration = Duration::from_secs(2);
 const CALM_MS: f64 = 250.0;
 /// The overload has ended once so many seconds in a row are calm, or all that are left.
 const CALM_SECONDS: usize = 3;
-/// The row cache's default budget, and as much again for all else.
-const MOST_RSS_MIB: f64 = 512.0;
+/// The kernel's memory budget.
+const BUDGET_BYTES: u64 = 512 << 20;
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
@@ -126,7 +126,11 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let mut rig = rig.clone();
     rig.programs.first_kernels_cores = apart::set_aside(args.cores.into(), rig.copies)?;
     let seed = rig.seed;
-    let rig = Plan::new(&rig, 3, Limits::default())?.proxy(0, 1..3)?.start().await?;
+    let plan = Plan::new(&rig, 3, Limits::default())?.proxy(0, 1..3)?;
+    for slot in plan.network.slots() {
+        plan.network.configure(slot, |config| config.memory_bytes = Some(BUDGET_BYTES))?;
+    }
+    let rig = plan.start().await?;
     let bank = Bank::open(&rig, 0..1, 1..3, args.accounts, 0).await?;
     let book = Arc::new(Book::new(bank, seed));
 
@@ -145,7 +149,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     }
     report.at_least("goodput_ratio", least_ratio, 0.9);
     report.at_most("calm_after_s", longest_s, 5.0);
-    report.at_most("max_rss_mib", rig.peak_rss_mib(0..1), MOST_RSS_MIB);
+    report.at_most("max_rss_mib", rig.peak_rss_mib(0..1), BUDGET_BYTES as f64 / MIB);
     book.check().await?;
     rig.check_tables().await?;
     rig.stop().await
@@ -174,17 +178,21 @@ impl<'a> Trial<'a> {
         let calm_per_s = CALM_SHARE * saturated.per_s;
         let before = self.offer(calm_per_s, LEAD_IN).await?;
         let mark = self.mark();
-        let during = self.offer(times * saturated.per_s, self.args.overload_s).await?;
-        let kept = self.since(&mark);
+        let onset = self.offer(times * saturated.per_s, self.args.overload_s / 4).await?;
+        let steady_mark = self.mark();
+        let during = self.offer(times * saturated.per_s, self.args.overload_s * 3 / 4).await?;
+        let (kept, steady) = (self.since(&mark), self.since(&steady_mark));
         let after = self.offer(calm_per_s, self.args.calm_s).await?;
         self.drain().await?;
 
         if self.args.timeline {
-            self.print_timeline([&before[..], &during, &after].concat());
+            self.print_timeline([&before[..], &onset, &during, &after].concat());
         }
         let (ratio, calm_after_s) = (kept.per_s / saturated.per_s, self.calm_after_s(&before, &after));
         report.figure(&format!("{name}_saturation"), saturated.per_s);
         report.figure(&format!("{name}_goodput_ratio"), ratio);
+        // Without the first quarter, in which the kernel takes the overload for a burst.
+        report.figure(&format!("{name}_steady_ratio"), steady.per_s / saturated.per_s);
         // On a busy machine the kernel's share of its cores varies, and this varies less.
         report.figure(&format!("{name}_cpu_ratio"), kept.per_cpu_s / saturated.per_cpu_s);
         report.figure(&format!("{name}_calm_after_s"), calm_after_s);
