@@ -256,6 +256,14 @@ impl Answer {
         }
     }
 
+    /// A 429, or a call that the library shed, whether or not it is in doubt.
+    pub fn is_backpressure(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(Code::Busy | Code::OutboxFull | Code::QueueFull) | Self::Lost(Code::Busy)
+        )
+    }
+
     pub fn is_outcome(&self) -> bool {
         !matches!(self, Self::Pending | Self::Unknown | Self::Refused(_) | Self::Lost(_))
     }

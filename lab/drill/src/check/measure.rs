@@ -43,7 +43,12 @@ fn messages(run: &Run, op: &Operation) -> (u64, u64) {
     }
 }
 
+/// A retry that gets through does not undo a refusal.
 fn is_refused(track: &Track) -> bool {
+    track.met_backpressure || ended_refused(track)
+}
+
+fn ended_refused(track: &Track) -> bool {
     match track.answer() {
         Some(Answer::Refunded(text)) => !track.op.kind.calls_for_refund() && is_backpressure(text),
         Some(Answer::Rejected { code, message, .. }) => {
@@ -58,7 +63,7 @@ fn ended_well(track: &Track) -> bool {
     match track.answer() {
         Some(Answer::Committed | Answer::Value(_)) => true,
         Some(Answer::Refunded(_)) => track.op.kind.calls_for_refund(),
-        Some(Answer::Rejected { .. }) => track.op.kind == Kind::OpenPromise && !is_refused(track),
+        Some(Answer::Rejected { .. }) => track.op.kind == Kind::OpenPromise && !ended_refused(track),
         _ => false,
     }
 }

@@ -42,6 +42,8 @@ struct Track {
     /// Every outcome that any answer gave its settlement.
     called: [Option<Decision>; 2],
     gave_up: Option<Micros>,
+    /// One of its requests was refused or shed before it had an outcome.
+    met_backpressure: bool,
 }
 
 impl Track {
@@ -54,6 +56,7 @@ impl Track {
             outcome: None,
             called: [None; 2],
             gave_up: None,
+            met_backpressure: false,
         }
     }
 
@@ -202,6 +205,9 @@ impl Checker {
         let kind = match (&track.outcome, &answer) {
             (Some((_, first)), _) if answer.is_outcome() && *first != answer => Some("an outcome changed"),
             (Some((known, _)), Answer::Pending) if *known < sent => Some("an outcome became open again"),
+            (Some((known, _)), Answer::Refused(_)) if *known < sent && answer.is_backpressure() => {
+                Some("a call that had run was said not to have")
+            }
             (_, Answer::Unknown) if track.accepted.is_some_and(|known| known < sent) => {
                 Some("an accepted ID was forgotten")
             }
@@ -217,6 +223,7 @@ impl Checker {
         if answer.is_outcome() || answer == Answer::Pending {
             track.accepted.get_or_insert(t);
         }
+        track.met_backpressure |= answer.is_backpressure() && track.outcome.is_none();
         // A call that was waiting for its vat can still be refused, and a refusal is not recorded.
         if matches!(answer, Answer::Refused(_)) && track.outcome.is_none() {
             track.accepted = None;

@@ -169,7 +169,7 @@ pub async fn submit(site: &Site, op: Operation, late: bool, on_outcome: impl FnO
                     Some(number) => {
                         unanswered -= 1;
                         doubted |= matches!(answer, Answer::Lost(_));
-                        last_refused |= number + 1 == tries && matches!(answer, Answer::Refused(_));
+                        last_refused |= number + 1 == tries && (matches!(answer, Answer::Refused(_)) || answer.is_backpressure());
                     }
                     None => asking = false,
                 }
