@@ -6,14 +6,24 @@
 use vatkeep_wire::KernelId;
 
 use super::PairStep;
-use crate::state::PairId;
+use crate::state::{Drainable, PairId};
 
 /// How much of the 60 s a backlog may spend on the wire.
 const DRAIN_S: u64 = 45;
 /// A peer that takes less than this in that time is stalling, which says nothing of its line.
 const LEAST_LINE_BYTES: u64 = 512 << 10;
 /// A link that has never been timed is taken for one of 150 ms, which has room for six million short calls.
-pub(super) const UNTIMED_BYTES: u64 = 1200 << 20;
+const UNTIMED_BYTES: u64 = 1200 << 20;
+
+impl Drainable {
+    pub(super) const UNTIMED: Self = Self {
+        by_window: UNTIMED_BYTES,
+        by_line: None,
+        entries: None,
+        earlier_entries: None,
+        drained_at_s: 0,
+    };
+}
 
 /// The drain rate is measured over at least this long.
 const RATE_WINDOW_US: u64 = 500_000;

@@ -2,9 +2,11 @@
 //!
 //! A drain ends once its entries have been answered, and so have those that the answers set off. It bounds the pair's speed from
 //! both sides: it was at least that fast, and would have been no faster than with the thread to itself and no round trips.
+//!
+//! One slow drain may have met a crowded machine, so what it showed wears off. Two in a row stand, until a faster one.
 
 use super::{Pair, PairStep};
-use crate::state::PairId;
+use crate::state::{Drainable, PairId};
 
 /// How much of the 60 s a full outbox may take, at the speed of a short drain and of a long one. A short one's rows are in
 /// memory, and it ends before its checkpoints do.
@@ -20,6 +22,18 @@ const TELLING_US: u64 = 1_000_000;
 const USUAL_GAP_US: u64 = 250_000;
 /// Only a gap this long may have been a wait for a round trip.
 const IDLE_GAP_US: u64 = 20_000;
+/// A limit that one drain has lowered doubles this often, so even the lowest is back within two hours.
+const DOUBLING_S: u32 = 15 * 60;
+
+impl Drainable {
+    /// How many entries the pair is taken to settle in time, of the `default` for one that has never been timed.
+    pub fn entries_at(&self, uptime_s: u32, default: u64) -> u64 {
+        let Some(shown) = self.entries else { return default };
+        let doublings = uptime_s.saturating_sub(self.drained_at_s) / DOUBLING_S;
+        let doubled = shown.saturating_mul(2u64.saturating_pow(doublings));
+        doubled.min(self.earlier_entries.unwrap_or(default)).max(shown)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Drain {
@@ -79,8 +93,15 @@ impl PairStep<'_> {
             _ => u64::MAX,
         };
         let (default, drainable) = (self.limits.backlog_entries, &mut self.peers[id].drainable);
-        let entries = drainable.entries.unwrap_or(default).min(most).max(in_time(drain.cost, drain.took_us));
-        drainable.entries = Some(entries.clamp(default / TIMED_SHARE, default));
+        let uptime_s = self.clock.uptime_s();
+        let before = drainable.entries_at(uptime_s, default);
+        let entries = before.min(most).max(in_time(drain.cost, drain.took_us));
+        // Drains in the same spell of slowness count as one.
+        if uptime_s.saturating_sub(drainable.drained_at_s) >= DOUBLING_S {
+            drainable.earlier_entries = drainable.entries;
+        }
+        (drainable.entries, drainable.drained_at_s) =
+            (Some(entries.clamp(default / TIMED_SHARE, default)), uptime_s);
         self.db.drainable.put(id, *drainable);
     }
 }

@@ -168,7 +168,7 @@ impl Pair {
             awaits_trim: false,
             refused_bytes: Default::default(),
             refused_at_us: Default::default(),
-            drainable: Drainable { by_window: drainable::UNTIMED_BYTES, by_line: None, entries: None },
+            drainable: Drainable::UNTIMED,
             drain: None,
             long_bytes: 0,
             checks: Default::default(),

@@ -71,10 +71,11 @@ impl Policy<'_> {
     /// An owner who raises the limits past the defaults allows as much more time.
     fn drainable_entries(&self, id: PairId) -> u64 {
         let most = self.most_backlog_entries();
-        self.peers[id]
-            .drainable
-            .entries
-            .map_or(most, |shown| (shown.saturating_mul(most) / self.limits.backlog_entries).min(most))
+        let default = self.limits.backlog_entries;
+        match self.peers[id].drainable.entries_at(self.clock.uptime_s(), default) {
+            shown if shown < default => shown.saturating_mul(most) / default,
+            _ => most,
+        }
     }
 
     /// Whether new work for this peer could not be settled in time. A short outbox is never refused because of others.

@@ -161,6 +161,22 @@ fn slow_machines_admit_what_they_have_shown_that_they_can_settle_and_all_again_o
 }
 
 #[test]
+fn what_one_slow_drain_showed_wears_off_and_what_two_did_stands() {
+    let (mut world, pair, fuel) = slow_machines();
+    let mut limits_after_a_slow_drain = || {
+        await_behind_a_cut(&mut world, pair, 30, fuel);
+        let at_once = world.peer(0, 1).unwrap().outbox_limit_entries.unwrap();
+        world.run_for_ms(35 * 60_000);
+        (at_once, world.peer(0, 1).unwrap().outbox_limit_entries.unwrap())
+    };
+
+    let (first, second) = (limits_after_a_slow_drain(), limits_after_a_slow_drain());
+
+    assert!(first.0 < 40_000 && first.1 == 60_000, "{first:?}");
+    assert!(second.0 < 40_000 && second.1 < 40_000, "{second:?}");
+}
+
+#[test]
 fn a_message_for_many_calls_counts_as_all_of_them() {
     let limits = Limits { backlog_entries: 60_000, kernel_outbox_entries: 60_000, ..Limits::default() };
     let (mut world, [a, b]) = World::with_setup(1, large(limits));

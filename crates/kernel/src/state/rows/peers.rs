@@ -115,6 +115,11 @@ pub(crate) struct Drainable {
     /// Entries at their cost, by its earlier backlogs.
     #[serde(deserialize_with = "super::unless_ended")]
     pub entries: Option<u64>,
+    /// What `entries` was until the last backlog, and the uptime when that drained. Rows of 0.7 end before these.
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub earlier_entries: Option<u64>,
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub drained_at_s: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
