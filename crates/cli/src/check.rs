@@ -17,6 +17,8 @@ use crate::peer::{Peer, State, peers};
 
 /// Every promise that has no stated deadline should settle within this.
 const STALE_S: u64 = 60;
+/// A thread batches more as it fills, so at this it still has some room.
+const FULL_THREAD_PERCENT: u64 = 90;
 /// How many of the oldest promises are looked at.
 const OLDEST: u64 = 1000;
 /// How many alarms, and how many peers in trouble, are named one by one.
@@ -210,6 +212,7 @@ impl Survey {
             );
         }
         self.judge_fullness("all outboxes together are", status.outbox_percent.unwrap_or(0));
+        self.judge_load(status);
         if !status.to_rebuild.is_empty() {
             let text = format!(
                 "these vats were built before 0.7, whose SDK cures wrong answers and lost data: {}; build each again, and run \
@@ -223,6 +226,23 @@ impl Survey {
             self.add(
                 Severity::Warning,
                 format!("{count} suspended calls have trapped; see `vatkeep vat calls --stuck`"),
+            );
+        }
+    }
+
+    fn judge_load(&mut self, status: &Status) {
+        if status.is_overloaded {
+            self.add(
+                Severity::Critical,
+                "calls come faster than the kernel can run them, so some are refused".into(),
+            );
+        }
+        if let Some(thread) =
+            status.thread.as_ref().filter(|thread| thread.full_percent() >= FULL_THREAD_PERCENT)
+        {
+            self.add(
+                Severity::Warning,
+                format!("the kernel's thread is {thread}; with more load it will refuse calls"),
             );
         }
     }

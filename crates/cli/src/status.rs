@@ -46,6 +46,7 @@ fn describe(status: &Status, peers: &[Peer]) -> Vec<(&'static str, String)> {
         ("dead letters", rows.dead_letters.to_string()),
         ("cranks", format!("{} since boot, {} rolled back", counters.cranks, counters.cranks_rolled_back)),
     ];
+    lines.extend(status.thread.iter().map(|thread| ("thread", thread.to_string())));
     if let Some(drain_s) = status.drain_s {
         let (inbound, drain) = (status.inbound_entries, span(drain_s.ceil() as u64));
         lines.push(("backlog", format!("{inbound} entries inbound; drains in about {drain}")));

@@ -9,7 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use vatkeep_api::{Error, MAX_REQUEST_BYTES, transcode};
 use vatkeep_kernel::{Refusal, Reply, Request};
 
-use crate::port::{Charge, Shared, no_room_for_result};
+use crate::{
+    admission::{self, Ask},
+    port::{Charge, Shared, no_room_for_result},
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Asked {
@@ -30,7 +33,7 @@ impl Asked {
         }
     }
 
-    /// What an error that is not the call's outcome may say of the call. Only backpressure comes from reading the key.
+    /// What an error that is not the call's outcome may say of the call. Only the kernel's backpressure comes from reading the key.
     fn qualify(self, error: Error) -> Error {
         let has_read_key = self != Self::PromiseLookUp && error.is_backpressure();
         if self == Self::Change || has_read_key { error } else { error.in_doubt() }
@@ -57,12 +60,7 @@ impl Outcome {
         url_prefix: &str,
         out: &mut Vec<u8>,
     ) -> (u16, Option<Charge>) {
-        out.push(b'{');
-        if let Some(id) = id {
-            out.extend_from_slice(b"\"id\":");
-            out.extend_from_slice(itoa::Buffer::new().format(id).as_bytes());
-            out.push(b',');
-        }
+        begin(id, out);
         // JSON can be twelve times the size of its CBOR, so room is checked again here.
         if self.charge.is_some()
             && shared.reply_bytes.used() / 2 > shared.limits.reply_bytes.max(MAX_REQUEST_BYTES)
@@ -73,6 +71,7 @@ impl Outcome {
         let cause = match &self.reply {
             Ok(Reply::Refused(Refusal::Evicted)) => Some("Evicted"),
             Ok(Reply::Refused(Refusal::Busy(busy))) => Some(busy.cause.name()),
+            Err(error) if error.is_backpressure() => Some(admission::CAUSE),
             _ => None,
         };
         let status = write_reply(self.reply, self.asked, url_prefix, out).unwrap_or_else(|error| {
@@ -97,6 +96,23 @@ impl Outcome {
         }
         (status, self.charge)
     }
+}
+
+fn begin(id: Option<u64>, out: &mut Vec<u8>) {
+    out.push(b'{');
+    if let Some(id) = id {
+        out.extend_from_slice(b"\"id\":");
+        out.extend_from_slice(itoa::Buffer::new().format(id).as_bytes());
+        out.push(b',');
+    }
+}
+
+/// The same object, for a request that [admission](crate::admission) has refused.
+pub(crate) fn write_refusal(ask: Ask<'_>, id: Option<u64>, out: &mut Vec<u8>) {
+    begin(id, out);
+    out.extend_from_slice(b"\"error\":");
+    out.extend_from_slice(&ask.refusal().json);
+    out.extend_from_slice(b"}\n");
 }
 
 fn write_reply(

@@ -7,7 +7,7 @@ use vatkeep_api::node::{NodeAnswer, NodeCommand};
 use vatkeep_kernel::{Request, RequestId, admin::AdminError};
 use vatkeep_wire::Token;
 
-use crate::{Console, Metrics, port::Charge};
+use crate::{Console, Metrics};
 
 pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
@@ -70,7 +70,7 @@ pub enum Input {
 pub struct Batch {
     pub order: crate::Order,
     pub(crate) inputs: Vec<Input>,
-    pub(crate) _charge: Charge,
+    pub(crate) _charges: crate::session::Untaken,
 }
 
 impl IntoIterator for Batch {

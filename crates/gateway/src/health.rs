@@ -187,6 +187,19 @@ fn kernel_metrics(metrics: &mut Metrics, status: &Status) {
     for (kind, ns) in fields(&status.time) {
         turns.sample(&[("kind", kind.trim_end_matches("_ns"))], ns.as_f64().unwrap_or(0.0) / 1e9);
     }
+    let thread = status.thread.clone().unwrap_or_default();
+    let help = "The share of its time for which the kernel's thread has lately had work.";
+    metrics.gauge("thread_full_percent", help, thread.full_percent());
+    let help = "The share of its time for which the kernel's thread has lately waited for a core.";
+    metrics.gauge("thread_starved_percent", help, thread.starved_percent);
+    let mut busiest =
+        metrics.gauges("busiest_vat_percent", "The share of a core that the busiest vat has lately used.");
+    match &thread.busiest_vat {
+        Some(vat) => busiest.sample(&[("vat", &vat.name)], vat.percent),
+        None => busiest.sample(&[], 0),
+    };
+    let help = "1 while clients' requests are refused, because more come than the kernel can run.";
+    metrics.gauge("overloaded", help, u8::from(status.is_overloaded));
     metrics.gauge(
         "backlog_late",
         "1 while a backlog has most of the thread, to settle in time.",

@@ -16,7 +16,7 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use tokio::{
     sync::{Notify, oneshot},
-    time::timeout,
+    time::{sleep_until, timeout},
 };
 use vatkeep_api::{
     Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
@@ -26,6 +26,7 @@ use vatkeep_kernel::{Refusal, Reply, Request, is_one_key, plain_key};
 use vatkeep_wire::Token;
 
 use crate::{
+    admission::Ask,
     answer::{Asked, Outcome},
     manners::{self, Objection, no_route},
     monitor,
@@ -234,10 +235,18 @@ impl Http {
             (&Method::DELETE, None) => Request::Revoke(target),
             _ => return Err(no_route()),
         };
+        let bytes = body.len();
         drop((body, room));
 
         let waits = matches!(head.method, Method::POST | Method::GET | Method::HEAD);
         let mut session = Session::new(self.place.context.clone());
+        let ask = Ask { asked: Asked::by(&request), method: method.unwrap_or_default().as_bytes(), bytes };
+        if waits && !session.admits(ask) {
+            drop(request);
+            staged.notify_one();
+            sleep_until(shared.throttle.http_refusal_at()).await;
+            return Ok(Outcome::of(Err(ask.refusal().error.clone()), ask.asked));
+        }
         session.stage(0, request, head.headers.get("traceparent").and_then(|header| header.to_str().ok()))?;
         staged.notify_one();
         if let Some(wait) = wait.filter(|_| waits) {

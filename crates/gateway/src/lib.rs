@@ -2,12 +2,13 @@
 //!
 //! The gateway runs on its owner's Tokio runtime, with no thread of its own and no timer while idle. It passes
 //! requests to a [`Backend`] and takes the replies through a [`Port`]. It keeps nothing durable and decides no
-//! outcome, and never says that a kernel is busy: when it has no room, it stops reading.
+//! outcome. When it has no room itself it stops reading, and it refuses only for a kernel that says it is overloaded.
 
 // An error is an ordinary outcome here, and is moved once, so boxing it would only add an allocation.
 #![allow(clippy::result_large_err)]
 
 mod admin;
+mod admission;
 mod answer;
 mod backend;
 mod console;

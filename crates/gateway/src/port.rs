@@ -11,6 +11,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
+    time::{Duration, Instant},
 };
 
 use foldhash::HashMap;
@@ -21,13 +22,17 @@ use tokio::{
     time::timeout,
 };
 use vatkeep_api::{Code, Error, stream::STANDBY};
-use vatkeep_kernel::{Refusal, Reply, RequestId};
+use vatkeep_kernel::{Refusal, Reply, RequestId, load};
 use vatkeep_wire::KernelId;
 
-use crate::{Limits, Role, health::Scrapes, places::Places, roaming::Roaming, throttle::Throttle};
+use crate::{
+    Limits, Role, admission::Admission, health::Scrapes, places::Places, roaming::Roaming, throttle::Throttle,
+};
 
 /// A reply this small is bounded by its request's place among the open ones, and is never turned away.
 const SMALL_REPLY_BYTES: usize = 512;
+/// A turn that took longer was probably held up.
+const LONGEST_READING: Duration = Duration::from_millis(20);
 
 pub(crate) fn no_room_for_result() -> Box<Error> {
     Error::interrupted("too many results are waiting to be read; ask again by key").into()
@@ -136,6 +141,8 @@ pub(crate) struct Shared {
     pub open_requests: Meter,
     pub untaken_bytes: Meter,
     pub reply_bytes: Meter,
+    pub admission: Admission,
+    read_until: Mutex<Instant>,
     pub places: Places,
     pub roaming: Arc<Roaming>,
     pub scrapes: Scrapes,
@@ -171,6 +178,8 @@ impl Port {
             open_requests: Meter::default(),
             untaken_bytes: Meter::default(),
             reply_bytes: Meter::default(),
+            admission: Admission::default(),
+            read_until: Mutex::new(Instant::now()),
             places: Places::new(limits.connections, limits.large_requests),
             roaming: Arc::default(),
             scrapes: Scrapes::default(),
@@ -203,6 +212,18 @@ impl Port {
         }
     }
 
+    /// While the kernel's door has a level, requests past it are refused here. Returns whether any has been since the
+    /// last call. Call it after each turn.
+    pub fn set_level(&self, level: Option<load::Level>) -> bool {
+        self.0.admission.set_level(level)
+    }
+
+    /// The kernel has ended a turn that took this long, and streams that are behind may now be read for as long. With less,
+    /// an overload's queue would stand in their sockets, where nothing times it or sheds it.
+    pub fn note_turn(&self, took: Duration) {
+        *self.0.read_until.lock() = Instant::now() + took.min(LONGEST_READING);
+    }
+
     /// A gateway starts as [`Role::Unavailable`]. Leaving [`Role::Serving`] fails every open request as in doubt and
     /// closes every stream, so do it whenever a kernel is dropped, even if another follows at once.
     pub fn set_role(&self, role: Role) {
@@ -218,6 +239,7 @@ impl Port {
                 waiter.deliver(id, Err(error.clone()), None);
             }
             self.0.stops.send_replace(());
+            self.set_level(None);
         }
         table.role = role;
         self.0.serving.send_replace(table.serving_term().ok());
@@ -283,6 +305,11 @@ impl Shared {
         self.table.lock().serving_term()
     }
 
+    /// Whether a stream that has more to read should let the kernel run first.
+    pub fn has_read_enough(&self) -> bool {
+        *self.read_until.lock() <= Instant::now()
+    }
+
     /// Strangers give way at half the limit, so that they never bring the port to it.
     pub fn has_too_many_unread(&self, for_stranger: bool) -> bool {
         let limit = self.limits.open_requests / if for_stranger { 2 } else { 1 };
@@ -296,6 +323,13 @@ impl Shared {
         let id = RequestId(table.last_id);
         table.waiters.insert(id, Waiter { mailbox: mailbox.clone(), tag });
         Ok(id)
+    }
+
+    /// So many requests have been refused for the kernel.
+    pub fn count_refused(&self, count: u32) {
+        self.answered.fetch_add(count.into(), SeqCst);
+        self.refused_busy.fetch_add(count.into(), SeqCst);
+        *self.refusals.lock().entry(crate::admission::CAUSE).or_default() += u64::from(count);
     }
 
     /// Whether the request was still waiting for its reply.

@@ -11,6 +11,7 @@ use vatkeep_kernel::{Request, RequestId};
 
 use crate::{
     Backend, Batch, Input, Order,
+    admission::Ask,
     answer::{Asked, Outcome},
     port::{Charge, Mailbox, Shared},
     traces::Trace,
@@ -33,6 +34,18 @@ struct Open {
     _place: Charge,
 }
 
+/// What a batch counts for until the kernel takes it.
+pub(crate) struct Untaken {
+    requests: Charge,
+    bytes: Charge,
+}
+
+impl Untaken {
+    fn none(shared: &Shared) -> Self {
+        Self { requests: shared.admission.untaken.charge(0), bytes: shared.untaken_bytes.charge(0) }
+    }
+}
+
 /// Requests are named by tags, which the client chooses.
 pub(crate) struct Session {
     context: Context,
@@ -40,12 +53,12 @@ pub(crate) struct Session {
     mailbox: Arc<Mailbox>,
     open: HashMap<u64, Open>,
     staged: Vec<Input>,
-    staged_charge: Charge,
+    staged_charge: Untaken,
 }
 
 impl Session {
     pub fn new(context: Context) -> Self {
-        let staged_charge = context.shared.untaken_bytes.charge(0);
+        let staged_charge = Untaken::none(&context.shared);
         Self {
             context,
             order: Order::default(),
@@ -62,6 +75,11 @@ impl Session {
         session.order =
             Order { stream: session.context.shared.streams.fetch_add(1, Relaxed) + 1, spans_methods };
         session
+    }
+
+    /// Whether the kernel has room for this, which must then be staged.
+    pub fn admits(&self, ask: Ask<'_>) -> bool {
+        self.context.shared.admission.admits(self.order.stream, ask)
     }
 
     pub fn is_open(&self, tag: u64) -> bool {
@@ -85,7 +103,8 @@ impl Session {
             Request::Call { args, .. } => args.body.capacity() + size_of_val(&args.refs[..]),
             _ => 0,
         };
-        self.staged_charge.add(REQUEST_OVERHEAD_BYTES + argument_bytes);
+        self.staged_charge.requests.add(1);
+        self.staged_charge.bytes.add(REQUEST_OVERHEAD_BYTES + argument_bytes);
         self.staged.push(Input::Request(id, request));
         Ok(())
     }
@@ -100,11 +119,11 @@ impl Session {
 
     pub fn submit(&mut self) {
         if !self.staged.is_empty() {
-            let charge = mem::replace(&mut self.staged_charge, self.context.shared.untaken_bytes.charge(0));
+            let charge = mem::replace(&mut self.staged_charge, Untaken::none(&self.context.shared));
             self.context.backend.submit(Batch {
                 order: self.order,
                 inputs: mem::take(&mut self.staged),
-                _charge: charge,
+                _charges: charge,
             });
         }
     }

@@ -20,13 +20,14 @@ use vatkeep_kernel::{Refusal, Reply};
 use vatkeep_wire::Token;
 
 use crate::{
-    answer::{Asked, Outcome},
+    admission::Ask,
+    answer::{Asked, Outcome, write_refusal},
     patience::LINGER,
     places::Place,
     port::Charge,
     requests::{self, bad, too_large},
     session::Session,
-    throttle::{Account, EVICTION_WEIGHT},
+    throttle::{Account, EVICTION_WEIGHT, KERNEL_WEIGHT},
     uploads::{PART_BYTES, Upload},
 };
 
@@ -48,8 +49,14 @@ pub(crate) async fn serve(
     let mut input = Input::default();
     let context = &place.context;
     let session = Session::for_stream(context.clone(), order_spans_methods);
-    let mut stream =
-        Stream { place, session, output: Output::default(), shown: Vec::new(), account: Account::default() };
+    let mut stream = Stream {
+        place,
+        session,
+        output: Output::default(),
+        shown: Vec::new(),
+        account: Account::default(),
+        refused: 0,
+    };
     let (mut pulse, mut is_pulse_due, mut has_written) = (pin!(sleep(PULSE)), false, false);
     let last_word = loop {
         let has_room = stream.output.bytes.len() < FULL_OUTPUT_BYTES;
@@ -90,6 +97,7 @@ pub(crate) async fn serve(
                     Ok(count) => input.lines(count, |line| stream.handle(line)),
                 };
                 stream.session.submit();
+                stream.count_refused();
                 if wants_pulse && !mem::replace(&mut is_pulse_due, true) {
                     pulse.set(sleep(PULSE));
                 }
@@ -98,7 +106,7 @@ pub(crate) async fn serve(
                 }
                 place.show(&mem::take(&mut stream.shown)).await;
                 // The kernel may share this thread, and a busy socket is always readable.
-                if input.filled_read {
+                if input.filled_read && context.shared.has_read_enough() {
                     tokio::task::yield_now().await;
                 }
             }
@@ -227,13 +235,18 @@ struct Stream<'a> {
     /// The URLs that a stranger has named in this read.
     shown: Vec<Token>,
     account: Account,
+    /// How many lines of this read admission has refused.
+    refused: u32,
 }
 
 impl Stream<'_> {
     fn answer(&mut self, id: Option<u64>, outcome: Outcome) {
         let shared = &self.place.context.shared;
-        let weight =
-            if matches!(outcome.reply, Ok(Reply::Refused(Refusal::Evicted))) { EVICTION_WEIGHT } else { 1 };
+        let weight = if matches!(outcome.reply, Ok(Reply::Refused(Refusal::Evicted))) {
+            EVICTION_WEIGHT
+        } else {
+            KERNEL_WEIGHT
+        };
         let (status, charge) = outcome.write(shared, id, "", &mut self.output.bytes);
         if status == 429 {
             shared.throttle.charge(&mut self.account, weight);
@@ -257,11 +270,36 @@ impl Stream<'_> {
         }
     }
 
+    /// Answers the request, if the kernel has no room for it.
+    fn refuses(&mut self, id: u64, ask: Ask<'_>) -> bool {
+        let refuses = !self.session.admits(ask);
+        if refuses {
+            write_refusal(ask, Some(id), &mut self.output.bytes);
+            self.refused += 1;
+        }
+        refuses
+    }
+
+    fn count_refused(&mut self) {
+        if let count @ 1.. = mem::take(&mut self.refused) {
+            let shared = &self.place.context.shared;
+            shared.count_refused(count);
+            shared.throttle.charge(&mut self.account, count);
+        }
+    }
+
     /// Fails if the line cannot be given an answer of its own, which ends the stream.
     fn handle(&mut self, line: &[u8]) -> Result<(), Error> {
         if line.is_empty() {
             return Ok(());
         }
+        let is_overloaded = self.place.context.shared.admission.is_overloaded();
+        let glanced = is_overloaded.then(|| Ask::at_a_glance(line)).flatten();
+        let glanced = glanced.filter(|(id, _)| !self.session.is_open(*id));
+        if glanced.is_some_and(|(id, ask)| self.refuses(id, ask)) {
+            return Ok(());
+        }
+        let bytes = line.len();
         let text =
             str::from_utf8(line).map_err(|_| bad("a line is not UTF-8"))?.trim_start_matches('\u{feff}');
         let line = serde_json::from_str::<RequestLine>(text).map_err(|error| {
@@ -284,6 +322,14 @@ impl Stream<'_> {
             Ok(RequestLine { op: Op::Call, key: Some(_), .. }) | Err(_) => Asked::KeyedCall,
             _ => Asked::Change,
         };
+        if let Ok(RequestLine { op: Op::Call | Op::Outcome, method, .. }) = &line
+            && glanced.is_none()
+        {
+            let method = method.as_ref().map_or(&[][..], |method| method.0.as_bytes());
+            if self.refuses(id, Ask { asked, method, bytes }) {
+                return Ok(());
+            }
+        }
         if let Some(reply) = line.and_then(|line| self.start(line)).transpose() {
             self.answer(Some(id), Outcome::of(reply, asked));
         }

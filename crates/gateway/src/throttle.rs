@@ -9,20 +9,29 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// 50,000 a second.
-const EACH: Duration = Duration::from_micros(20);
+/// What a refusal weighs if the gateway makes it: a million a second.
+const EACH: Duration = Duration::from_micros(1);
+/// One that the kernel makes: 50,000 a second.
+pub(crate) const KERNEL_WEIGHT: u32 = 20;
 /// An eviction refuses no new work, so there is less to lose by slowing those who cause many.
-pub(crate) const EVICTION_WEIGHT: u32 = 5;
+pub(crate) const EVICTION_WEIGHT: u32 = 5 * KERNEL_WEIGHT;
 /// How far the clock may fall behind. A full door sheds its queue at once, and would run dry if its streams then paused.
 const BURST: Duration = Duration::from_secs(1);
 /// A stream gets many if it has more than `FEW` in this long.
 const PERIOD: Duration = Duration::from_millis(20);
-const FEW: u32 = 100;
+const FEW: u32 = 100 * KERNEL_WEIGHT;
 /// Well within the time after which a client takes silence for a lost kernel.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// 2,000 a second, since each costs about as much as a payment's crank.
+const EACH_OVER_HTTP: Duration = Duration::from_micros(500);
+/// Within the `Retry-After` that it carries.
+const LONGEST_HOLD: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
-pub(crate) struct Throttle(Mutex<Option<Instant>>);
+pub(crate) struct Throttle {
+    streams: Mutex<Option<Instant>>,
+    http: Mutex<Option<Instant>>,
+}
 
 /// One stream's refusals.
 #[derive(Default)]
@@ -35,8 +44,16 @@ pub(crate) struct Account {
 }
 
 impl Throttle {
+    /// When to send a refusal over plain HTTP. Its connection asks nothing more until then, so a wait is all the
+    /// backoff that a client without manners needs.
+    pub fn http_refusal_at(&self) -> Instant {
+        let (now, mut clock) = (Instant::now(), self.http.lock());
+        let at = clock.map_or(now, |clock| (clock + EACH_OVER_HTTP).clamp(now, now + LONGEST_HOLD));
+        *clock.insert(at)
+    }
+
     pub fn charge(&self, account: &mut Account, weight: u32) {
-        let (now, mut clock) = (Instant::now(), self.0.lock());
+        let (now, mut clock) = (Instant::now(), self.streams.lock());
         // It is kept a burst ahead, so that no time before the process began is needed.
         let ahead = (clock.map_or(now, |clock| clock.max(now)) + EACH * weight).min(now + LONGEST_PAUSE);
         *clock = Some(ahead);
@@ -55,20 +72,29 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn a_lone_refusal_over_http_is_prompt_and_a_crowd_of_them_is_held() {
+        let throttle = Throttle::default();
+        let held = Vec::from_iter((0..4096).map(|_| throttle.http_refusal_at() - Instant::now()));
+        assert_eq!([held[0], held[2], held[4095]], [Duration::ZERO, 2 * EACH_OVER_HTTP, LONGEST_HOLD]);
+        tokio::time::advance(2 * LONGEST_HOLD).await;
+        assert_eq!(throttle.http_refusal_at(), Instant::now());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_full_door_that_is_shed_at_once_pauses_no_stream() {
         let (throttle, mut account) = (Throttle::default(), Account::default());
         (0..vatkeep_kernel::Limits::default().client_queue_entries)
-            .for_each(|_| throttle.charge(&mut account, 1));
+            .for_each(|_| throttle.charge(&mut account, KERNEL_WEIGHT));
         assert_eq!(account.paused_until, None);
     }
 
     #[tokio::test(start_paused = true)]
     async fn streams_with_many_refusals_share_one_allowance_and_one_with_few_is_not_paused() {
         let (throttle, [mut first, mut second, mut calm]) = (Throttle::default(), <[Account; 3]>::default());
-        throttle.charge(&mut first, 50_000);
+        throttle.charge(&mut first, 50_000 * KERNEL_WEIGHT);
         assert_eq!(first.paused_until, None);
-        throttle.charge(&mut first, 1000);
-        throttle.charge(&mut second, 1000);
+        throttle.charge(&mut first, 1000 * KERNEL_WEIGHT);
+        throttle.charge(&mut second, 1000 * KERNEL_WEIGHT);
         throttle.charge(&mut calm, FEW);
         let paused = [first, second, calm].map(|account| account.paused_until.map(|at| at - Instant::now()));
         assert_eq!(paused, [Some(PERIOD), Some(2 * PERIOD), None]);

@@ -24,6 +24,7 @@ mod graph;
 mod history;
 
 mod limits;
+pub mod load;
 mod mail;
 mod operate;
 mod peers;

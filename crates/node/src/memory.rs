@@ -29,6 +29,11 @@ impl Memory {
     pub fn row_cache_bytes(self) -> usize {
         (self.budget_bytes / 4) as usize
     }
+
+    /// Requests that have been read, and that the kernel has not reached.
+    pub fn untaken_bytes(self) -> usize {
+        (self.budget_bytes / 16) as usize
+    }
 }
 
 /// The least of the machine's memory and the limits of this process's groups and all their ancestors.

@@ -4,7 +4,7 @@ use std::{sync::LazyLock, time::Duration};
 
 use quanta::Clock;
 use rustix::time::{ClockId, clock_gettime};
-use vatkeep_kernel::Meter;
+use vatkeep_kernel::{Meter, load::ThreadTime};
 
 /// Reading the thread's own clock is a system call, so it is done only this often.
 const CHECK_NS: u64 = 500_000;
@@ -42,6 +42,13 @@ impl ThreadMeter {
 }
 
 impl Meter for ThreadMeter {
+    fn thread_time(&self) -> Option<ThreadTime> {
+        // Its second field is the time spent on a run queue. Not every system keeps it.
+        let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+        let starved_ns = figures.split(' ').nth(1).and_then(|ns| ns.parse().ok()).unwrap_or(0);
+        Some(ThreadTime { ran_ns: thread_time().as_nanos() as u64, starved_ns })
+    }
+
     fn lap_ns(&mut self) -> u64 {
         let now = self.counter.raw();
         let lap_ns = self.counter.delta_as_nanos(std::mem::replace(&mut self.lap_began, now), now);

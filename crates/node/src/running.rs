@@ -253,6 +253,9 @@ impl Running {
         if !may_work {
             self.engine.keep_nothing_back();
         }
+        if self.port.set_level(self.engine.kernel().door_level()) {
+            self.engine.kernel_mut().note_refusals();
+        }
         self.shared.spread_revocations(self.engine.kernel().take_url_news());
         let may_block = may_work && self.may_block();
         self.engine.append_due(|mut record, handover| {
@@ -263,7 +266,9 @@ impl Running {
         if self.engine.has_mustered() {
             self.log.note_mustered();
         }
-        self.busy_since_us = self.engine.is_ready().then(|| self.shared.now().steady_us);
+        let ended_us = self.shared.now().steady_us;
+        self.port.note_turn(Duration::from_micros(ended_us - now.steady_us));
+        self.busy_since_us = self.engine.is_ready().then_some(ended_us);
         self.open_gate()
     }
 

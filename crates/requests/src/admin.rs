@@ -227,6 +227,47 @@ pub struct Status {
     /// A member that says, with no proof, that it knows a later incarnation of this kernel.
     #[serde(default)]
     pub disputed_by: Option<KernelId>,
+    /// Over the last five seconds or more. A kernel that has just booted has none.
+    #[serde(default)]
+    pub thread: Option<ThreadLoad>,
+    /// Clients' requests are being refused, because more come than the kernel can run.
+    #[serde(default)]
+    pub is_overloaded: bool,
+}
+
+/// Where the time of the kernel's thread went.
+#[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct ThreadLoad {
+    pub running_percent: u64,
+    /// It had work, and waited for a core.
+    pub starved_percent: u64,
+    pub busiest_vat: Option<BusiestVat>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct BusiestVat {
+    pub name: String,
+    /// Of one core, which is all that a vat can use.
+    pub percent: u64,
+}
+
+impl ThreadLoad {
+    pub fn full_percent(&self) -> u64 {
+        (self.running_percent + self.starved_percent).min(100)
+    }
+}
+
+impl std::fmt::Display for ThreadLoad {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}% full", self.full_percent())?;
+        if self.starved_percent > 0 {
+            write!(f, ", with {}% spent waiting for a core", self.starved_percent)?;
+        }
+        match &self.busiest_vat {
+            Some(BusiestVat { name, percent }) => write!(f, "; the busiest vat is {name}, at {percent}%"),
+            None => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 
 mod admin;
 mod http;
+mod overload;
 mod places;
 mod retries;
 mod stage;

@@ -18,8 +18,9 @@ use super::{
     waits::Timing,
 };
 use crate::{
-    Busy, Lookup, Refusal, Reply, Request, RequestId, Shortage, StreamId,
-    limits::{DOOR_BYTES, SHORT_ENTRIES},
+    Busy, Limits, Lookup, Refusal, Reply, Request, RequestId, Shortage, StreamId,
+    limits::{DOOR_BYTES, FEW_ENTRIES, SHORT_ENTRIES},
+    load::Level,
     mail::ToVats,
     schedule::Source,
     state::{Load, OutcomeKey, Slot, VatId},
@@ -29,6 +30,8 @@ use crate::{
 /// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come. A call that has
 /// waited less is never refused for the queue's delay.
 const SLOW_US: u64 = 20_000;
+/// A door that was full counts as full for this long.
+const FULL_US: u64 = 500_000;
 /// A line is short below this share of the door's places.
 const SHORT_LINE_SHARE: u64 = 128;
 /// Lines that have emptied are forgotten once there are this many.
@@ -84,11 +87,18 @@ pub(super) struct Door {
     passed_at_us: Option<u64>,
     /// The request that is being served has waited `SLOW_US`.
     is_serving_slowly: bool,
+    /// Until when it counts as full.
+    full_until_us: u64,
 }
 
 impl Door {
     pub fn len(&self) -> u64 {
         self.queue.len() as u64
+    }
+
+    /// It is as full as it is let become.
+    pub fn note_refusal(&mut self, now_us: u64) {
+        self.full_until_us = now_us + FULL_US;
     }
 
     fn head(&self) -> Option<&Waiting> {
@@ -180,6 +190,9 @@ impl ClientStep<'_> {
         let is_crowded = self.clients.waiters.queued().max(door.queue.len()) > most_requests;
         let is_full =
             is_crowded || door.len() >= self.limits.client_queue_entries || door.queued_bytes > DOOR_BYTES;
+        if is_full {
+            door.note_refusal(now_us);
+        }
         let is_slow = is_full || door.head().is_some_and(|head| head.since_us + SLOW_US <= now_us);
         let (key, is_call) = (key_of(&request), matches!(request, Request::Call { .. }));
         let place = key.as_ref().and_then(|key| door.places.get(key).copied());
@@ -353,6 +366,16 @@ impl ClientStep<'_> {
 }
 
 impl Clients {
+    /// How full the door is, if it is full or has a standing delay.
+    pub fn level(&self, now_us: u64, limits: &Limits) -> Option<Level> {
+        let room = match self.pressure.kept_entries(now_us) {
+            Some(kept) => kept / 2,
+            None if now_us < self.door.full_until_us => limits.client_queue_entries,
+            None => return None,
+        };
+        Some(Level { waiting: self.door.len(), room })
+    }
+
     /// When the call at the head is to be refused.
     pub fn overdue_at_us(&self) -> Option<u64> {
         self.pressure.overdue_at_us(self.door.head()?.since_us)
@@ -376,6 +399,9 @@ impl Clients {
     pub fn are_queueing(&self, now_us: u64) -> bool {
         let door = &self.door;
         let is_being_passed = door.passed_at_us.is_some_and(|at_us| now_us < at_us + SLOW_US);
-        door.len() > SHORT_ENTRIES && (!is_being_passed || self.pressure.is_shedding(now_us))
+        match self.pressure.is_shedding(now_us) {
+            true => door.len() > FEW_ENTRIES,
+            false => door.len() > SHORT_ENTRIES && !is_being_passed,
+        }
     }
 }

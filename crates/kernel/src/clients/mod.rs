@@ -78,6 +78,12 @@ impl ClientPart {
         self.clients.are_urls_suspended = is_suspended;
     }
 
+    /// Requests have been refused before they came to the door.
+    pub fn note_refusals(&mut self, now_us: u64) {
+        self.clients.pressure.note_refusal(now_us);
+        self.clients.door.note_refusal(now_us);
+    }
+
     /// The client has gone. Its call carries on.
     pub fn cancel(&mut self, id: RequestId) {
         self.clients.waiters.close(id);

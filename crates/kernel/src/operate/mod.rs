@@ -434,10 +434,12 @@ impl Kernel {
         alarms.extend(self.operator.alarms_for_old_code(Past::new(&self.history), &self.vats));
         let (audit, is_stalled) = (AuditStep::of(self).describe_audit(), self.is_stalled());
         let to_rebuild = self.operator.vats_to_rebuild(&self.vats);
+        self.read_gauge();
         let are_urls_suspended = self.are_urls_suspended();
         Status {
             to_rebuild,
             are_urls_suspended,
+            is_overloaded: self.door_level().is_some(),
             ..self.survey().status(drained_per_s, alarms, audit, is_stalled)
         }
     }

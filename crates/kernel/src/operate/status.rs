@@ -74,6 +74,8 @@ impl Survey<'_> {
             to_rebuild: Vec::new(),
             are_urls_suspended: false,
             disputed_by: self.history.dispute().map(|(peer, _)| peer),
+            thread: self.scheduler.gauge.load.clone(),
+            is_overloaded: false,
         }
     }
 

@@ -91,6 +91,18 @@ impl Pressure {
         self.is_shedding(since_us).then_some(since_us + u64::from(STANDING_CHECKS) * CHECK_US)
     }
 
+    /// How many entries the queue may hold, while it is shed.
+    pub fn kept_entries(&self, now_us: u64) -> Option<u64> {
+        self.is_shedding(now_us).then_some(self.kept_entries.max(SHORT_ENTRIES))
+    }
+
+    /// Entries have been refused on their way to the queue, so it is short only for that.
+    pub fn note_refusal(&mut self, now_us: u64) {
+        if self.is_shedding(now_us) {
+            self.overloaded_until_us = now_us + TARGET_US;
+        }
+    }
+
     pub fn is_shedding(&self, now_us: u64) -> bool {
         now_us < self.overloaded_until_us
     }

@@ -240,6 +240,16 @@ impl Kernel {
         self.clients.are_queueing(self.clock.now.steady_us)
     }
 
+    /// While the door is overloaded, its owner may refuse requests by a [`crate::load::Quota`] at this level.
+    pub fn door_level(&self) -> Option<crate::load::Level> {
+        self.clients.level(self.clock.now.steady_us, &self.limits)
+    }
+
+    /// The owner has refused some, so the overload has not ended, however short the queue.
+    pub fn note_refusals(&mut self) {
+        self.clients.note_refusals(self.clock.now.steady_us);
+    }
+
     pub fn client_traffic(&self) -> crate::Traffic {
         self.clients.traffic(self.clock.now.steady_us)
     }

@@ -29,6 +29,7 @@ impl Kernel {
     /// Runs cranks and jobs for about `budget_us`, or until short queues have been served and only backlogs and jobs
     /// are left. Returns whether more is ready.
     pub fn work(&mut self, budget_us: u64) -> bool {
+        self.read_gauge();
         self.stopwatch.lap_ns();
         self.evict(budget_us);
         self.vats.review_demand(self.clock.now.steady_us);
@@ -62,6 +63,15 @@ impl Kernel {
         }
         self.run_round();
         Outlook::of(self).is_ready() || self.eviction_is_due()
+    }
+
+    pub(crate) fn read_gauge(&mut self) {
+        let (gauge, now_us) = (&mut self.scheduler.gauge, self.clock.now.steady_us);
+        if gauge.is_due(now_us)
+            && let Some(time) = self.stopwatch.meter.thread_time()
+        {
+            gauge.read(now_us, time, self.vats.all.iter().map(|vat| (&*vat.row.name, vat.spent_ns)));
+        }
     }
 
     /// Runs the tasks that have tickets.

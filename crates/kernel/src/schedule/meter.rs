@@ -1,7 +1,7 @@
 //! How the kernel learns what its work costs, and where its time has gone.
 
 use super::Source;
-use crate::admin::TimeSpent;
+use crate::{admin::TimeSpent, load::ThreadTime};
 
 /// The thread's time. It only ever decides whose turn is next, so a simulator may make it up.
 pub trait Meter {
@@ -11,6 +11,11 @@ pub trait Meter {
     /// About how long another thread runs to burn that much fuel.
     fn fuel_ns(&self, fuel: u64) -> u64 {
         fuel
+    }
+
+    /// For operators to see. It decides nothing.
+    fn thread_time(&self) -> Option<ThreadTime> {
+        None
     }
 }
 

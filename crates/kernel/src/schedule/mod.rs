@@ -114,6 +114,7 @@ pub(crate) struct Scheduler {
     stuck_us: Option<std::ops::Range<u64>>,
     pub pacers: pacing::Pacers,
     pub time: TimeSpent,
+    pub gauge: crate::load::Gauge,
     /// Time spent in turns since the cache last had its chance to evict.
     since_eviction_ns: u64,
     pub job_steps: u64,

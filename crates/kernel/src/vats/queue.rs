@@ -58,6 +58,8 @@ pub(crate) struct Vat {
     /// The `steady_us` at which it has served the delay that it owes.
     throttled_until_us: u64,
     pub cranks: u64,
+    /// What its cranks have taken since the boot.
+    pub spent_ns: u64,
     pub rolled_back: u64,
 }
 
@@ -78,6 +80,7 @@ impl Vat {
             overtaking: None,
             throttled_until_us: 0,
             cranks: 0,
+            spent_ns: 0,
             rolled_back: 0,
         }
     }

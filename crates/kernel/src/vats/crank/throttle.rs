@@ -86,6 +86,7 @@ impl VatStep<'_> {
             );
         }
         self.note_demand(vat, cost_ns);
+        self.vats[vat].spent_ns += cost_ns;
         self.vats[vat].note_crank(cost_ns + delay_ns, extra_calls);
         self.vats.extra_calls_charged += extra_calls;
     }

@@ -1,0 +1,118 @@
+//! Refuses requests for a kernel that is overloaded, before they cost it anything.
+//!
+//! The kernel alone decides that it is overloaded, and how many requests may then wait. The gateway has read no key,
+//! so its refusal is in doubt for every request that could follow an earlier try.
+
+use std::{
+    hash::BuildHasher,
+    sync::{
+        LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use foldhash::quality::FixedState;
+use parking_lot::Mutex;
+use vatkeep_api::{Code, Error};
+use vatkeep_kernel::load::{Level, Quota, Weight};
+
+use crate::{answer::Asked, port::Meter};
+
+/// What the metrics call such a refusal.
+pub(crate) const CAUSE: &str = "OverloadAtPort";
+
+/// As much of a call or a look-up as admission needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Ask<'a> {
+    pub asked: Asked,
+    /// Empty for a look-up.
+    pub method: &'a [u8],
+    pub bytes: usize,
+}
+
+impl<'a> Ask<'a> {
+    /// A stream's keyed call and its `id`, if its fields are in the order that the libraries write them. Parsing the
+    /// arguments would be most of the cost of refusing it.
+    pub fn at_a_glance(line: &'a [u8]) -> Option<(u64, Self)> {
+        let up_to = |end: u8, text: &'a [u8]| Some(text.split_at(memchr::memchr(end, text)?));
+        let (id, rest) = up_to(b',', line.strip_prefix(br#"{"id":"#)?)?;
+        let (_, rest) = up_to(b'"', rest.strip_prefix(br#","op":"call","ref":""#)?)?;
+        let (method, rest) = up_to(b'"', rest.strip_prefix(br#"","method":""#)?)?;
+        rest.strip_prefix(br#"","key":""#)?;
+        let id = str::from_utf8(id).ok()?.parse().ok()?;
+        Some((id, Self { asked: Asked::KeyedCall, method, bytes: line.len() }))
+    }
+
+    pub fn refusal(self) -> &'static Refusal {
+        static IN_DOUBT: LazyLock<Refusal> = LazyLock::new(|| {
+            Refusal::new(Error::refused(Code::Busy, "overloaded; ask again under the same key").in_doubt())
+        });
+        static KEYLESS: LazyLock<Refusal> =
+            LazyLock::new(|| Refusal::new(Error::refused(Code::Busy, "overloaded; try again later")));
+        if self.asked == Asked::Change { &KEYLESS } else { &IN_DOUBT }
+    }
+}
+
+/// An error that has been written as JSON once and for all.
+pub(crate) struct Refusal {
+    pub error: Error,
+    pub json: Vec<u8>,
+}
+
+impl Refusal {
+    fn new(error: Error) -> Self {
+        Self { json: serde_json::to_vec(&error).expect("an error serialises"), error }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// Whether the state has a level.
+    is_overloaded: AtomicBool,
+    state: Mutex<State>,
+    /// Requests that have been let in, and that the kernel has yet to take.
+    pub untaken: Meter,
+}
+
+#[derive(Default)]
+struct State {
+    level: Option<Level>,
+    quota: Quota,
+    has_refused: bool,
+}
+
+impl Admission {
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded.load(Relaxed)
+    }
+
+    /// Returns whether anything has been refused since the last call.
+    pub fn set_level(&self, level: Option<Level>) -> bool {
+        if level.is_none() && !self.is_overloaded() {
+            return false;
+        }
+        let mut state = self.state.lock();
+        self.is_overloaded.store(level.is_some(), Relaxed);
+        let untaken = self.untaken.used() as u64;
+        state.level = level.map(|level| Level { waiting: level.waiting + untaken, ..level });
+        if level.is_none() {
+            state.quota = Quota::default();
+        }
+        std::mem::take(&mut state.has_refused)
+    }
+
+    /// `stream` is 0 for all of plain HTTP.
+    pub fn admits(&self, stream: u64, ask: Ask<'_>) -> bool {
+        if !self.is_overloaded() {
+            return true;
+        }
+        let is_keyed = ask.asked == Asked::KeyedCall;
+        let weight = if is_keyed { Weight::of_change(ask.bytes) } else { Weight::LOOK_UP };
+        let flow = FixedState::default().hash_one((stream, is_keyed, ask.method));
+        let State { level: Some(level), quota, has_refused } = &mut *self.state.lock() else { return true };
+        let admits = quota.admits(*level, flow, weight);
+        level.waiting += u64::from(admits);
+        *has_refused |= !admits;
+        admits
+    }
+}
