@@ -31,15 +31,18 @@ pub(crate) struct Ask<'a> {
 }
 
 impl<'a> Ask<'a> {
-    /// A stream's keyed call and its `id`, if its fields are in the order that the libraries write them. Parsing the
+    /// A stream's keyed call or look-up, and its `id`, if its fields are in the order that the libraries write them. Parsing the
     /// arguments would be most of the cost of refusing it.
     pub fn at_a_glance(line: &'a [u8]) -> Option<(u64, Self)> {
         let up_to = |end: u8, text: &'a [u8]| Some(text.split_at(memchr::memchr(end, text)?));
         let (id, rest) = up_to(b',', line.strip_prefix(br#"{"id":"#)?)?;
+        let id = str::from_utf8(id).ok()?.parse().ok()?;
+        if rest.starts_with(br#","op":"outcome","#) {
+            return Some((id, Self { asked: Asked::KeyLookUp, method: &[], bytes: line.len() }));
+        }
         let (_, rest) = up_to(b'"', rest.strip_prefix(br#","op":"call","ref":""#)?)?;
         let (method, rest) = up_to(b'"', rest.strip_prefix(br#"","method":""#)?)?;
         rest.strip_prefix(br#"","key":""#)?;
-        let id = str::from_utf8(id).ok()?.parse().ok()?;
         Some((id, Self { asked: Asked::KeyedCall, method, bytes: line.len() }))
     }
 

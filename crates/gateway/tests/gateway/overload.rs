@@ -10,7 +10,7 @@ use vatkeep_kernel::{Reply, Request as KernelRequest, load::Level};
 
 use crate::stage::{Stage, TARGET};
 
-const NO_ROOM: Option<Level> = Some(Level { waiting: 200, room: 100 });
+const NO_ROOM: Option<Level> = Some(Level { waiting: 10_000, room: 100 });
 
 fn call(method: &str, key: Option<String>) -> Request {
     Request::call(TARGET, method, Json::of(&(1,)).unwrap(), key)
@@ -93,21 +93,23 @@ async fn a_flood_gets_the_room_and_shuts_out_no_one_even_while_its_calls_stay_op
 
     stage.port.set_level(level);
     let send = |method, key: u32| connection.send(&call(method, Some(key.to_string())));
-    let mut flood = Vec::from_iter((0..1000).map(|key| send("pay", key)));
-    let bystander = send("other", 1000);
-    for refused in flood.split_off(100) {
+    let mut flood = Vec::from_iter((0..2000).map(|key| send("pay", key)));
+    let bystander = send("other", 2000);
+    // Its share of the reserve shrinks as it is used.
+    let passed = (100 + 1024) / 2;
+    for refused in flood.split_off(passed) {
         assert_eq!(refused.await.unwrap_err().code, Code::Busy);
     }
-    for _ in 0..100 {
+    for _ in 0..passed {
         stage.request().await;
     }
-    assert_eq!(stage.echo().await.as_deref(), Some("1000"));
+    assert_eq!(stage.echo().await.as_deref(), Some("2000"));
     bystander.await.unwrap();
 
     // Those calls have left the door, and wait for a peer that is cut off.
     stage.port.set_level(level);
-    let next = send("pay", 1001);
-    assert_eq!(stage.echo().await.as_deref(), Some("1001"));
+    let next = send("pay", 2001);
+    assert_eq!(stage.echo().await.as_deref(), Some("2001"));
     next.await.unwrap();
 }
 

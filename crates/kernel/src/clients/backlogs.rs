@@ -1,12 +1,12 @@
 //! Clients' calls that have passed the door, and wait in a vat's queue.
 //!
 //! The door does not always wait for a vat, so overload may show only there. Such a queue gets the door's own
-//! [rule](crate::policy::Pressure). Only clients' calls are counted, since refusing them would not shorten a peer's backlog.
+//! [rule](crate::load::Pressure). Only clients' calls are counted, since refusing them would not shorten a peer's backlog.
 
 use std::collections::VecDeque;
 
 use super::ClientStep;
-use crate::{Lookup, StreamId, graph::Way, limits::FEW_ENTRIES, policy::Pressure, state::VatId};
+use crate::{Lookup, StreamId, graph::Way, limits::FEW_ENTRIES, load::Pressure, state::VatId};
 
 pub(super) type Backlogs = Lookup<VatId, Backlog>;
 

@@ -1,12 +1,6 @@
 //! Tells when clients have begun more calls than the kernel is finishing.
 
-/// Clients are a crowd once this many of their calls are under way.
-const CROWD_CALLS: u64 = 256;
-/// They are none while the kernel answers this many of its peers' calls for each that they begin. Their calls are then
-/// slow because of others' work, and yielding would starve them and shorten no queue.
-const ANSWERS_PER_CALL: u64 = 8;
-/// They are stuck while over this share of their recent calls have yet to end.
-const STUCK_SHARE: u64 = 4;
+use crate::load::tuning::{ANSWERS_PER_CALL, CROWD_CALLS, STUCK_SHARE};
 
 #[derive(Clone, Copy, Default)]
 struct Counts {

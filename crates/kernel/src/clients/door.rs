@@ -20,20 +20,16 @@ use super::{
 use crate::{
     Busy, Limits, Lookup, Refusal, Reply, Request, RequestId, Shortage, StreamId,
     limits::{DOOR_BYTES, FEW_ENTRIES, SHORT_ENTRIES},
-    load::Level,
+    load::{
+        Level,
+        tuning::{FULL_US, LEAST_FULL_ROOM, SHORT_LINE_SHARE, SLOW_US},
+    },
     mail::ToVats,
     schedule::Source,
     state::{Load, OutcomeKey, Slot, VatId},
     waits::{Probing, Step},
 };
 
-/// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come. A call that has
-/// waited less is never refused for the queue's delay.
-const SLOW_US: u64 = 20_000;
-/// A door that was full counts as full for this long.
-const FULL_US: u64 = 500_000;
-/// A line is short below this share of the door's places.
-const SHORT_LINE_SHARE: u64 = 128;
 /// Lines that have emptied are forgotten once there are this many.
 const KEPT_LINES: usize = 256;
 
@@ -369,8 +365,8 @@ impl Clients {
     /// How full the door is, if it is full or has a standing delay.
     pub fn level(&self, now_us: u64, limits: &Limits) -> Option<Level> {
         let room = match self.pressure.kept_entries(now_us) {
-            Some(kept) => kept / 2,
-            None if now_us < self.door.full_until_us => limits.client_queue_entries,
+            Some(kept) => kept,
+            None if now_us < self.door.full_until_us => limits.client_queue_entries.max(LEAST_FULL_ROOM),
             None => return None,
         };
         Some(Level { waiting: self.door.len(), room })

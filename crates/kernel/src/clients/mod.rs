@@ -27,8 +27,9 @@ use self::waits::Callee;
 use crate::{
     ClientValue, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
     graph::{Way, undeliverable},
+    load::Pressure,
     peers::Peers,
-    policy::{Class, Pressure},
+    policy::Class,
     state::{
         Backing, Call, ClientRows, ClientTables, Group, Message, OutcomeKey, PromiseId, Recorded, ReplyTo,
         Slot, Tail, Timer, TimerKey,

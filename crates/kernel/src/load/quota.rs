@@ -4,7 +4,7 @@
 //! than its share. Floods share the door's room by their weights. Beyond it is a reserve, of which a flow may use
 //! the more, the less its lead. So one that keeps within its share is not refused beside them.
 
-use super::tuning::{BYTES_PER_ITEM, KEPT_FLOWS, LOOK_UP_WEIGHT, MOST_RESERVE};
+use super::tuning::{BYTES_PER_ITEM, KEPT_FLOWS, LOOK_UP_WEIGHT, RESERVE};
 use crate::Lookup;
 
 /// How full the door is, while it is overloaded.
@@ -41,8 +41,7 @@ impl Quota {
     /// `flow` is any number that tells one client's requests of one kind from the rest.
     pub fn admits(&mut self, level: Level, flow: u64, weight: Weight) -> bool {
         let lead = self.used.get(&flow).map_or(0, |used| used.saturating_sub(self.share));
-        let reserve = level.room.min(MOST_RESERVE);
-        if level.waiting + lead.min(reserve) >= level.room + reserve {
+        if level.waiting + lead.min(RESERVE) >= level.room + RESERVE {
             return false;
         }
         if self.used.len() >= KEPT_FLOWS {
@@ -50,7 +49,7 @@ impl Quota {
         }
         let used = self.share + lead + weight.0;
         self.used.insert(flow, used);
-        self.share = self.share.max(used.saturating_sub(reserve));
+        self.share = self.share.max(used.saturating_sub(RESERVE));
         true
     }
 }
@@ -73,7 +72,7 @@ mod tests {
                     passed[flow] += u64::from(admits);
                 }
             }
-            assert!((100..=2 * ROOM).contains(&waiting), "{waiting} wait");
+            assert!((100..=ROOM + RESERVE).contains(&waiting), "{waiting} wait");
             waiting -= 100;
         }
         passed
@@ -95,17 +94,17 @@ mod tests {
     fn payments_go_before_look_ups_and_files_and_neither_starves() {
         let file = Weight::of_change(1 << 20);
         let [look_ups, files, payments] = passed([(Weight::LOOK_UP, 2000), (file, 10), (PAYMENT, 2000)]);
-        assert!(payments > 85_000 && look_ups > 10_000, "{payments} payments and {look_ups} look-ups");
-        assert!((300..1000).contains(&files), "{files} files");
+        assert!(payments > 75_000 && look_ups > 15_000, "{payments} payments and {look_ups} look-ups");
+        assert!((200..1000).contains(&files), "{files} files");
     }
 
     #[test]
     fn flows_without_number_fill_neither_the_door_nor_memory() {
         let mut quota = Quota::default();
         for flow in 0..100_000 {
-            assert!(quota.admits(Level { waiting: 2 * ROOM - 1, room: ROOM }, flow, PAYMENT));
+            assert!(quota.admits(Level { waiting: ROOM + RESERVE - 1, room: ROOM }, flow, PAYMENT));
         }
-        assert!(!quota.admits(Level { waiting: 2 * ROOM, room: ROOM }, u64::MAX, PAYMENT));
+        assert!(!quota.admits(Level { waiting: ROOM + RESERVE, room: ROOM }, u64::MAX, PAYMENT));
         assert!(quota.used.len() <= KEPT_FLOWS);
     }
 }

@@ -4,11 +4,12 @@
 //! of a known call is never refused. The rule is that a call may not join a queue that is full, or that has a
 //! standing delay: the door's, or the outbox's to a peer that its first crank sends to.
 
-use super::{OutboxPressure, Policy};
+use super::Policy;
 use crate::{
     Busy, Shortage,
     graph::Way,
     limits::{PEER_GROWTH_ENTRIES, SHORT_ENTRIES},
+    load::OutboxPressure,
     state::{PairId, VatId},
     waits::Reason,
 };

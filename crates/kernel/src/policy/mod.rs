@@ -1,4 +1,4 @@
-//! The one place that refuses work.
+//! Whether there is room for work. Whether a queue is overloaded is for [`crate::load`] to say.
 //!
 //! A [`Policy`] is the levels of everything that is bounded, and its verdicts are functions of those. Whoever brings work
 //! asks first, and gives its [`Class`] and [`Cost`]. What has been admitted is never refused later, by mail or by an outbox.
@@ -8,7 +8,6 @@ mod disk;
 mod door;
 mod holding_back;
 mod outboxes;
-mod pressure;
 
 use vatkeep_abi::Code;
 
@@ -25,7 +24,6 @@ use crate::{
 };
 
 pub(crate) use cranks::{Bulk, Want};
-pub(crate) use pressure::{OutboxPressure, Pressure};
 
 /// The account for calls that were sent to a promise here, and that move on to another kernel.
 pub(crate) const FORWARDED: VatId = VatId(u32::MAX);

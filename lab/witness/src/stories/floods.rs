@@ -103,19 +103,22 @@ pub async fn an_overload(stage: &mut Stage) -> Result<()> {
         let runs = runs.get(&id).map_or(&[][..], Vec::as_slice);
         let example = || format!("{id} ran {runs:?}: {first:?}, then {repeat:?}");
         let answers = Vec::from_iter([&first].into_iter().chain(&repeat).map(|tried| &tried.answer));
-        if answers.iter().all(|answer| answer.is_refusal()) {
+        if answers.iter().all(|answer| answer.is_refusal() || is_turned_away_unread(answer)) {
             stage.verdict.require(Backpressure, "an overload's refusals never run", runs.is_empty(), example);
             refused.push(id);
             continue;
         }
         let is_true = |answer: &&Answer| {
-            answer.is_refusal() || matches!(runs, [(_, nonce)] if **answer == Answer::Result(json!(nonce)))
+            answer.is_refusal()
+                || is_turned_away_unread(answer)
+                || matches!(runs, [(_, nonce)] if **answer == Answer::Result(json!(nonce)))
         };
         let claim = "what an overload does not refuse runs once, and is answered";
         stage.verdict.require(Keys, claim, answers.iter().all(is_true), example);
-        if let Some(repeat) = repeat.as_ref().filter(|_| !first.answer.is_refusal()) {
-            let claim = "a repeat shares the answer of a first try that is not refused";
-            stage.verdict.require(Keys, claim, repeat.answer == first.answer, example);
+        if let Some(repeat) = repeat.as_ref().filter(|_| matches!(first.answer, Answer::Result(_))) {
+            let claim = "a repeat shares the answer of a first try that is not refused, or is in doubt";
+            let holds = repeat.answer == first.answer || is_turned_away_unread(&repeat.answer);
+            stage.verdict.require(Keys, claim, holds, example);
         }
     }
     for id in refused.into_iter().step_by(50) {
@@ -123,6 +126,11 @@ pub async fn an_overload(stage: &mut Stage) -> Result<()> {
         stage.expect(Keys, "a refused key can be used again", reused, true);
     }
     Ok(())
+}
+
+/// An overloaded kernel's port refuses a try before it has read the key.
+fn is_turned_away_unread(answer: &Answer) -> bool {
+    matches!(answer, Answer::Error(error) if error.code == "Busy" && !answer.is_refusal())
 }
 
 /// The first tries fill the queue, so their repeats find it full.

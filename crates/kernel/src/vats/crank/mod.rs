@@ -41,7 +41,7 @@ use super::{VatStep, group_end, sent_method, suspend::Joins};
 use crate::{
     Lookup, Output, clipped,
     graph::{Way, broken},
-    policy::OutboxPressure,
+    load::OutboxPressure,
     schedule::extra_calls,
     state::{CallId, CodeNo, Message, ObjectId, PairId, ReplyTo, Stage, Suspended, Tail, Task, VatId},
     waits::Probing,

@@ -6,25 +6,15 @@
 //! One stall says nothing of how fast a queue is served, but stalls that recur are its speed. So a gap in service
 //! counts for no longer than the longest before it.
 
+use super::tuning::{
+    CHECK_US, KEPT_US, LONGEST_ROUND_TRIP_US, LONGEST_US, RESERVE, STANDING_CHECKS, TARGET_US, USUAL_GAP_US,
+    WIDENING_TRIPS,
+};
 use crate::{
     limits::{FEW_ENTRIES, SHORT_ENTRIES, SHORT_ENTRY_BYTES},
     peers::Pair,
     state::Load,
 };
-
-const TARGET_US: u64 = 500_000;
-const CHECK_US: u64 = 250_000;
-const STANDING_CHECKS: u32 = 4;
-/// A call that waited longer for its turn would have too little left of the 60 s in which it must settle.
-const LONGEST_US: u64 = 20_000_000;
-/// A gap this long between two signs of service is no stall.
-const USUAL_GAP_US: u64 = 25_000;
-/// A queue with a standing delay is kept to this much work, until there has been nothing to refuse for `TARGET_US`.
-const KEPT_US: u64 = 100_000;
-/// An entry that took longer than this met a cut or a queue.
-const LONGEST_ROUND_TRIP_US: u64 = 1_000_000;
-/// A window widens only while a queue stands, and takes so many round trips over it.
-const WIDENING_TRIPS: u64 = 6;
 
 #[derive(Default)]
 pub(crate) struct Pressure {
@@ -44,6 +34,8 @@ pub(crate) struct Pressure {
     most_entries: [Option<u64>; STANDING_CHECKS as usize],
     kept_entries: u64,
     overloaded_until_us: u64,
+    /// How many more it may hold, since a [`super::Quota`] keeps floods to `kept_entries` before they come.
+    reserve: u64,
 }
 
 impl Pressure {
@@ -54,8 +46,8 @@ impl Pressure {
 
     fn refuses_past(&mut self, short_entries: u64, now_us: u64, length: u64, served: u64) -> bool {
         if length <= short_entries {
-            let Self { kept_entries, overloaded_until_us, .. } = *self;
-            *self = Self { kept_entries, overloaded_until_us, ..Self::default() };
+            let Self { kept_entries, overloaded_until_us, reserve, .. } = *self;
+            *self = Self { kept_entries, overloaded_until_us, reserve, ..Self::default() };
             return false;
         }
         if self.long_since_us.is_none() {
@@ -70,7 +62,8 @@ impl Pressure {
         if self.busy_us >= CHECK_US {
             self.check(now_us, length);
         }
-        let refuses = self.is_shedding(now_us) && length > self.kept_entries;
+        let refuses =
+            self.is_shedding(now_us) && length > self.kept_entries.max(short_entries) + self.reserve;
         if refuses {
             self.overloaded_until_us = now_us + TARGET_US;
         }
@@ -99,7 +92,7 @@ impl Pressure {
     /// Entries have been refused on their way to the queue, so it is short only for that.
     pub fn note_refusal(&mut self, now_us: u64) {
         if self.is_shedding(now_us) {
-            self.overloaded_until_us = now_us + TARGET_US;
+            (self.overloaded_until_us, self.reserve) = (now_us + TARGET_US, RESERVE);
         }
     }
 
@@ -130,6 +123,7 @@ impl Pressure {
             self.kept_entries = self.kept_entries.max(served_in(KEPT_US));
         } else if self.standing >= STANDING_CHECKS && length > served_in(TARGET_US) {
             (self.kept_entries, self.overloaded_until_us) = (served_in(KEPT_US), now_us + TARGET_US);
+            self.reserve = 0;
         }
     }
 }
@@ -284,6 +278,19 @@ mod tests {
         assert_eq!(queue.run(100, 200, 10) + queue.run(800, 10, 10), 0);
         queue.run(4000, 10, 10);
         assert!(queue.length < 1100, "{}", queue.length);
+    }
+
+    #[test]
+    fn an_overload_lasts_while_entries_are_refused_on_their_way_and_ends_soon_after() {
+        let mut queue = Queue::default();
+        queue.run(3000, 20, 10);
+        for _ in 0..30 {
+            assert_eq!(queue.run(100, 0, 10), 0);
+            queue.pressure.note_refusal(queue.now_ms * 1000);
+        }
+        assert_eq!(queue.pressure.kept_entries(queue.now_ms * 1000), Some(1000));
+        assert_eq!(queue.run(1, 2000, 0), 0, "the reserve is not refused");
+        assert_eq!(queue.pressure.kept_entries(queue.now_ms * 1000 + TARGET_US), None);
     }
 
     #[test]
