@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use serde::de::IgnoredAny;
 use serde_json::json;
-use vatkeep_client::{Code, Error, Ref};
+use vatkeep_client::{Code, Effect, Error, Ref};
 use vatkeep_kernel::admin::{Origin, VatInfo};
 use vatkeep_wire::KernelId;
 
@@ -85,7 +85,7 @@ impl Part<'_> {
                     Ok(Some(late)) => self.note_late(&name, late).await?,
                     Ok(None) => _ = open.insert(name.clone()),
                     Err(error) if error.code == Code::UrlRevoked => _ = open.insert(name.clone()),
-                    Err(error) if error.retry && !error.is_backpressure() => return Err(error.into()),
+                    Err(error) if error.retry && error.effect == Effect::InDoubt => return Err(error.into()),
                     Err(_) => {}
                 }
             }

@@ -106,7 +106,7 @@ impl<'a> Source<'a> {
             Some((_, at, key)) => match client.await_outcome(Ref(at), &key).await {
                 Ok(late) => part.note_late(&self.reference.name, late).await.map(|()| (new_key(), None))?,
                 Err(error) if error.code == UrlRevoked && !insists => return Ok(None),
-                Err(error) if error.code == TimedOut || error.retry && !error.is_backpressure() => {
+                Err(error) if error.code == TimedOut || error.retry && error.effect == Effect::InDoubt => {
                     return Err(error.into());
                 }
                 _ => (new_key(), None),
