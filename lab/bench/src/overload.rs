@@ -1,7 +1,7 @@
 //! Overload from clients that repeat, and how soon it ends once they stop causing it.
 //!
 //! Kernel 0 has an escrow and few cores, and two others have its ledgers. Each trial measures saturation,
-//! and then offers a calm load, a multiple of saturation, and the calm load again.
+//! offers a calm load, a multiple of saturation and the calm load again, and measures saturation once more.
 
 mod book;
 mod http;
@@ -116,6 +116,12 @@ struct Goodput {
     per_cpu_s: f64,
 }
 
+impl Goodput {
+    fn mean(self, other: Self) -> Self {
+        Self { per_s: self.per_s.midpoint(other.per_s), per_cpu_s: self.per_cpu_s.midpoint(other.per_cpu_s) }
+    }
+}
+
 struct Mark {
     at: Instant,
     good: u64,
@@ -167,10 +173,12 @@ impl<'a> Trial<'a> {
 
     /// Returns the ratio of goodput to saturation, and the seconds until it was calm.
     async fn run(mut self, name: &str, times: f64, report: &mut Report) -> Result<(f64, f64)> {
-        let mut saturated = Goodput::default();
+        let (mut saturated, mut best_window) = (Goodput::default(), 0);
         for &window in &self.args.windows {
             let held = self.hold(window).await?;
-            saturated = if held.per_s > saturated.per_s { held } else { saturated };
+            if held.per_s > saturated.per_s {
+                (saturated, best_window) = (held, window);
+            }
         }
         ensure!(saturated.per_s > 0.0, "no payment committed in time, even with no overload");
         self.drain().await?;
@@ -183,6 +191,10 @@ impl<'a> Trial<'a> {
         let during = self.offer(times * saturated.per_s, self.args.overload_s * 3 / 4).await?;
         let (kept, steady) = (self.since(&mark), self.since(&steady_mark));
         let after = self.offer(calm_per_s, self.args.calm_s).await?;
+        self.drain().await?;
+
+        // The store has grown meanwhile, and the machine's speed may have changed.
+        let saturated = saturated.mean(self.hold(best_window).await?);
         self.drain().await?;
 
         if self.args.timeline {

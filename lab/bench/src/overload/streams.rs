@@ -23,12 +23,13 @@ const REPEAT_AFTER: Duration = Duration::from_millis(250);
 const LINES_PER_WRITE: usize = 256;
 
 pub struct Streams {
+    /// First, so that they are ended before they can see their streams close.
+    _tasks: JoinSet<()>,
     book: Arc<Book>,
     /// The IDs of the lines that each stream has yet to write.
     unwritten: Vec<UnboundedSender<u64>>,
     /// When each group of payments is next tried, and which try that is.
     repeats: VecDeque<(Instant, u64, Range<u64>)>,
-    _tasks: JoinSet<()>,
 }
 
 fn line_id(tried: Try, nth: u64) -> u64 {
