@@ -167,6 +167,8 @@ fn what_one_slow_drain_showed_wears_off_and_what_two_did_stands() {
         await_behind_a_cut(&mut world, pair, 30, fuel);
         let at_once = world.peer(0, 1).unwrap().outbox_limit_entries.unwrap();
         world.run_for_ms(35 * 60_000);
+        // Uptime is saved only with a record.
+        assert_eq!(ping(&mut world, pair.0, pair.1), FULFILLED);
         (at_once, world.peer(0, 1).unwrap().outbox_limit_entries.unwrap())
     };
 
