@@ -87,7 +87,7 @@ class _Entry(TypedDict):
 class Entry(_Entry, total=False):
     """One line of a statement. An opening balance has no `id`.
 
-    A line that a recovery wrote has no `balance`. If its time is a guess, `between` has the earliest and the latest.
+    A line that a recovery wrote has no `balance`. If its time is a guess, `between` has its bounds.
     """
 
     between: list[int]
@@ -230,7 +230,7 @@ class _Controls(TypedDict):
 
 
 class Controls(_Controls, total=False):
-    """`doubtful` is the part of `paid_today` that a restore gave back, and that may have been paid earlier."""
+    """`doubtful` is the part of `paid_today` that a restore gave back, and that may be older."""
 
     doubtful: int
 
