@@ -11,7 +11,7 @@ use serde::de::IgnoredAny;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 use vatkeep_archive::{Credentials, Time};
-use vatkeep_client::{Json, node::NodeCommand};
+use vatkeep_client::Json;
 use vatkeep_node::{ArchiveSettings, Dir};
 
 use crate::bank::{Bank, Busy};
@@ -172,8 +172,8 @@ impl Run<'_> {
         let file = self.rig.network.root().join("backup");
         self.rig.quiet(0..3).await?;
         let start = Instant::now();
-        self.rig.admin(HUB).await?.node(NodeCommand::Backup { to: file.clone() }).await?;
-        let (backup_s, bytes) = (s_since(start), file.metadata()?.len());
+        let bytes = self.rig.back_up(HUB, &file).await?;
+        let backup_s = s_since(start);
         let (mb, disk_mb_per_s) = (bytes as f64 / 1e6, self.disk_mb_per_s(bytes)?);
         report.figure("backup_mb", mb);
         report.figure("disk_mb_per_s", disk_mb_per_s);

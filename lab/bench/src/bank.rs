@@ -1,5 +1,6 @@
 //! The example escrow and ledger vats, swaps on them, and what every balance must then be.
 
+mod by_name;
 mod elsewhere;
 mod file;
 mod protocols;
@@ -11,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+pub use by_name::Scheme;
 pub use protocols::{Protocol, Protocols};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -57,6 +59,17 @@ struct Ledger {
     legs: AtomicU64,
 }
 
+impl Ledger {
+    async fn open(object: Object, accounts: u64) -> Result<Self> {
+        open_accounts(&object.client, object.url, accounts, OPENING_BALANCE).await?;
+        Ok(Self {
+            object,
+            changes: (0..accounts).map(|_| AtomicI64::new(0)).collect(),
+            legs: AtomicU64::new(0),
+        })
+    }
+}
+
 pub struct Bank {
     escrows: Vec<Escrow>,
     ledgers: Vec<Ledger>,
@@ -77,16 +90,12 @@ impl Bank {
     ) -> Result<Arc<Self>> {
         let hold_swaps = rig.programs.hold_swaps;
         let module = |example| if hold_swaps { vatkeep_vats::HOLDS } else { example };
-        let mut ledgers = Vec::new();
+        let mut roots = Vec::new();
         for kernel in ledger_kernels {
-            let object = rig.deploy(kernel, "ledger", module(vatkeep_vats::LEDGER)).await?;
-            let changes = (0..accounts_each).map(|_| AtomicI64::new(0)).collect();
-            ledgers.push(Ledger { object, changes, legs: AtomicU64::new(0) });
+            roots.push(rig.deploy(kernel, "ledger", module(vatkeep_vats::LEDGER)).await?);
         }
-        let openings = ledgers.iter().map(|ledger| ledger.object.clone()).map(|ledger| async move {
-            Ok(open_accounts(&ledger.client, ledger.url, accounts_each, OPENING_BALANCE).await?)
-        });
-        together(ledgers.len(), openings).await?;
+        let ledgers =
+            together(roots.len(), roots.into_iter().map(|root| Ledger::open(root, accounts_each))).await?;
 
         let mut escrows = Vec::new();
         for kernel in escrow_kernels {
@@ -165,6 +174,14 @@ impl Bank {
 
     pub fn first_escrow(&self) -> &Object {
         &self.escrows[0].object
+    }
+
+    /// Each party, the method that lists its rows, and how many it has before any swap.
+    pub fn feeds(&self) -> impl Iterator<Item = (&Object, &'static str, u64)> {
+        let escrows = self.escrows.iter().map(|escrow| (&escrow.object, "outcomes", 0));
+        escrows.chain(
+            self.ledgers.iter().map(|ledger| (&ledger.object, "statement", ledger.changes.len() as u64)),
+        )
     }
 
     /// The escrows, and then the ledgers.

@@ -21,16 +21,19 @@ mod hub;
 mod members;
 mod overload;
 mod pair;
+mod pay;
 mod peers;
 mod plant;
 mod protocols;
 mod recover;
+mod refill;
 mod report;
 mod rig;
 mod rounds;
 mod settle;
 mod storm;
 mod typescript;
+mod upkeep;
 mod waiters;
 
 use std::process::ExitCode;
@@ -62,6 +65,8 @@ enum Benchmark {
     Overload(overload::Args),
     /// A swap's wait and cost by each protocol, alone and under load.
     Protocols(protocols::Args),
+    /// Payments by name between banks, through one hub: at saturation and alone.
+    Pay(pay::Args),
     /// Swaps at a steady rate with `--rtt-ms` between copies too, beside a bare probe of the same rounds and hops.
     Rounds(rounds::Args),
     /// That probe alone, across machines. Start it on each of them within a minute.
@@ -70,6 +75,8 @@ enum Benchmark {
     Aged(aged::Args),
     /// The lag and cost of continuous backup, and the speed of backups, restores and refills.
     Archive(archive::Args),
+    /// How fast a busy ledger's copy is refilled, and what that costs its payments.
+    Refill(refill::Args),
     /// Group commit on a fast and a slow disk, and outputs across power losses.
     Commit(commit::Args),
     /// Millions of awaited calls behind a cut.
@@ -115,6 +122,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Rounds(args) => rounds::run(args, rig, out).await,
             Benchmark::Probe(args) => tokio::task::block_in_place(|| rounds::probe_across(args, rig, out)),
             Benchmark::Protocols(args) => protocols::run(args, rig, out).await,
+            Benchmark::Pay(args) => pay::run(args, rig, out).await,
+            Benchmark::Refill(args) => refill::run(args, rig, out).await,
             Benchmark::Aged(args) => aged::run(args, rig, out).await,
             Benchmark::Archive(args) => archive::run(args, rig, out).await,
             Benchmark::Commit(args) => commit::run(args, rig, out).await,

@@ -2,13 +2,14 @@
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use vatkeep_client::{Admin, Client, Ref};
+use serde::Serialize;
+use vatkeep_client::{Admin, Client, Ref, node::NodeCommand};
 use vatkeep_faulty::Control;
 use vatkeep_kernel::Limits;
 use vatkeep_kernel::admin::Status;
@@ -35,6 +36,8 @@ pub struct Args {
     /// Settlements' IDs and keys, which are random UUIDs, are drawn from this.
     #[arg(long, global = true, default_value_t = 0)]
     pub seed: u64,
+    #[arg(skip)]
+    pub has_dated_ids: bool,
     #[command(flatten)]
     pub programs: Programs,
 }
@@ -99,7 +102,10 @@ impl Plan {
         }
         self.network.start_those(|slot| slot.copy == 0 || !self.single.contains(&slot.kernel)).await?;
         let clients = (0..kernels).map(|kernel| self.network.client(kernel).with_timeout(Some(PATIENCE)));
-        let (clients, ids) = (clients.collect(), Arc::new(NewIds::new(self.args.seed)));
+        let (clients, ids) = (
+            clients.collect(),
+            Arc::new(NewIds { are_dated: self.args.has_dated_ids, ..NewIds::new(self.args.seed) }),
+        );
         Ok(Arc::new(Rig {
             clients,
             ids,
@@ -126,15 +132,17 @@ fn slots(network: &Network, kernel: usize) -> impl Iterator<Item = Slot> + use<>
 pub struct NewIds {
     ids: Ids,
     drawn: AtomicU64,
+    are_dated: bool,
 }
 
 impl NewIds {
     pub fn new(seed: u64) -> Self {
-        Self { ids: Ids { seed }, drawn: AtomicU64::new(0) }
+        Self { ids: Ids { seed }, drawn: AtomicU64::new(0), are_dated: false }
     }
 
     pub fn draw(&self) -> String {
-        self.ids.id(self.drawn.fetch_add(1, Relaxed))
+        let number = self.drawn.fetch_add(1, Relaxed);
+        if self.are_dated { self.ids.dated(number) } else { self.ids.id(number) }
     }
 }
 
@@ -175,6 +183,16 @@ impl Rig {
 
     /// With `--modules`, the file of this name takes the module's place. A kernel's second vat of a name is `NAME-2`.
     pub async fn deploy(&self, kernel: usize, name: &str, module: &[u8]) -> Result<Object> {
+        self.deploy_with(kernel, name, module, &()).await
+    }
+
+    pub async fn deploy_with(
+        &self,
+        kernel: usize,
+        name: &str,
+        module: &[u8],
+        args: &impl Serialize,
+    ) -> Result<Object> {
         let module = &self.programs.module(kernel, name, module)?;
         let admin = self.admin(kernel).await?;
         let name =
@@ -182,7 +200,7 @@ impl Rig {
                 0 => name.into(),
                 earlier => format!("{name}-{}", earlier + 1),
             };
-        let url = admin.deploy(&name, module, &()).await?;
+        let url = admin.deploy(&name, module, args).await?;
         Ok(Object { kernel, client: self.clients[kernel].clone(), url })
     }
 
@@ -216,6 +234,12 @@ impl Rig {
         let fresh = Object { client: self.network.client(root.kernel), ..root.clone() };
         fresh.make("sink", ()).await?;
         Ok(s_since(start))
+    }
+
+    /// Returns the file's size.
+    pub async fn back_up(&self, kernel: usize, file: &Path) -> Result<u64> {
+        self.admin(kernel).await?.node(NodeCommand::Backup { to: file.into() }).await?;
+        Ok(file.metadata()?.len())
     }
 
     /// Takes away a follower's store, and returns the seconds until it is sound again.

@@ -14,6 +14,7 @@ use vatkeep_rig::probe;
 use crate::bank::{Bank, Busy};
 use crate::report::Report;
 use crate::rig::{self, Levels, Rig};
+use crate::upkeep;
 use crate::waits::{Waits, s_since, seconds, together};
 
 #[derive(clap::Args, Debug)]
@@ -49,16 +50,20 @@ pub struct Args {
     /// Time a bare probe beside the soak, to show what the machine adds. It loads the disk a little.
     #[arg(long)]
     probe: bool,
+    #[command(flatten)]
+    upkeep: upkeep::Args,
 }
 
 pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
     let all = 0..usize::from(args.kernels);
-    let rig = Rig::start(rig, all.end).await?;
+    let rig = args.upkeep.rig(rig, all.end).await?;
     let accounts_each = args.accounts.div_ceil(args.kernels.into());
     let bank = Bank::open(&rig, all.clone(), all.clone(), accounts_each, args.memo_bytes).await?;
 
+    let upkeep = args.upkeep.start(&bank, None).await?;
     let cranks_before = rig.cranks().await?;
     let rate = saturate(args, &rig, &bank, report).await?;
+    upkeep.stop(&bank, report).await?;
     rig.quiet(all.clone()).await?;
     report.at_most(
         "cranks_per_swap",
@@ -94,7 +99,8 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
 
 /// Returns the swaps a second.
 async fn saturate(args: &Args, rig: &Rig, bank: &Arc<Bank>, report: &mut Report) -> Result<f64> {
-    let (swaps, seconds, cpu_s) = hold(rig, bank, args.window, args.seconds, Busy::Retry).await?;
+    let times = [args.upkeep.warm_up(args.seconds), args.seconds];
+    let (swaps, seconds, cpu_s) = hold_by(rig, args.window, times, swapping(bank, Busy::Retry)).await?;
     report.figure("settlements_per_s", swaps / seconds);
     report.figure("cores", cpu_s / seconds);
     report.at_least("settlements_per_core_s", swaps / cpu_s, 8000.0);
@@ -110,17 +116,50 @@ pub async fn hold(
     time: Duration,
     busy: Busy,
 ) -> Result<(f64, f64, f64)> {
-    let warm_up = time / 5;
+    hold_by(rig, window, [time / 5, time], swapping(bank, busy)).await
+}
+
+fn swapping(bank: &Arc<Bank>, busy: Busy) -> impl Operation {
+    let bank = bank.clone();
+    move |rng: &mut SmallRng| {
+        let (bank, deal) = (bank.clone(), bank.draw(rng, 1));
+        async move {
+            let is_settled = bank.settle(&deal, busy).await?;
+            ensure!(is_settled || busy == Busy::GiveUp, "a kernel stayed busy");
+            Ok(is_settled)
+        }
+    }
+}
+
+/// Draws one, which ends with whether it was carried out.
+pub trait Operation: Fn(&mut SmallRng) -> Self::Running + Clone + Send + 'static {
+    type Running: Future<Output = Result<bool>> + Send;
+}
+
+impl<F, R> Operation for F
+where
+    F: Fn(&mut SmallRng) -> R + Clone + Send + 'static,
+    R: Future<Output = Result<bool>> + Send,
+{
+    type Running = R;
+}
+
+/// The same, for any operation.
+pub async fn hold_by(
+    rig: &Rig,
+    window: u32,
+    [warm_up, time]: [Duration; 2],
+    operation: impl Operation,
+) -> Result<(f64, f64, f64)> {
     let end = Instant::now() + warm_up + time;
     let settled = Arc::new(AtomicU64::new(0));
     let clients: Vec<_> = (0..window)
         .map(|seed| {
-            let (bank, settled) = (bank.clone(), settled.clone());
+            let (operation, settled) = (operation.clone(), settled.clone());
             async move {
                 let mut rng = SmallRng::seed_from_u64(seed.into());
                 while Instant::now() < end {
-                    let is_settled = bank.settle(&bank.draw(&mut rng, 1), busy).await?;
-                    ensure!(is_settled || busy == Busy::GiveUp, "a kernel stayed busy");
+                    let is_settled = operation(&mut rng).await?;
                     settled.fetch_add(is_settled.into(), Relaxed);
                 }
                 Ok(())

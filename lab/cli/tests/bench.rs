@@ -51,6 +51,19 @@ fn no_payment_is_lost_or_disowned_among_clients_that_repeat() {
 }
 
 #[test]
+fn every_balance_is_right_after_swaps_and_payments_beside_upkeep() {
+    let sizes = "--accounts 300 --seconds 1 --window 32 --lone 5 --upkeep --keep-s 5";
+    bench(&format!("settle {sizes} --overload-s 0"), "settlements_per_s exported_pct pruned_pct");
+    let figures = bench(&format!("pay {sizes}"), "payments_per_s payments_per_core_s lone_p50_ms");
+    assert!(figures["pruned_pct"].as_f64() > Some(0.0), "{figures}");
+}
+
+#[test]
+fn every_balance_is_right_after_a_refill_under_load() {
+    bench("refill --accounts 3000 --per-s 100 --calm-s 0.3", "mib_per_s p99_ratio");
+}
+
+#[test]
 fn a_swap_with_hold_objects_stays_at_nine_cranks() {
     let args = "settle --hold-swaps --accounts 300 --seconds 1 --window 32 --lone 5 --overload-s 0";
     assert_eq!(bench(args, "cranks_per_swap")["cranks_per_swap"].as_f64(), Some(9.0));

@@ -3,6 +3,8 @@
 //! The first half of each is a hash of the seed and a number. The second is that number, masked by a hash of the
 //! first. So no two are equal, and an ID in a vat's records leads back to its operation with no table.
 
+use std::time::UNIX_EPOCH;
+
 use siphasher::sip::SipHasher13;
 use uuid::{Builder, Uuid};
 
@@ -17,6 +19,14 @@ pub struct Ids {
 impl Ids {
     pub fn id(self, number: u64) -> String {
         self.uuid(number).to_string()
+    }
+
+    /// A version 7 UUID of this moment.
+    pub fn dated(self, number: u64) -> String {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let random = self.uuid(number).into_bytes();
+        let random = random.last_chunk().expect("a UUID has 16 bytes");
+        Builder::from_unix_timestamp_millis(now_ms, random).into_uuid().to_string()
     }
 
     /// `None` unless [`Ids::id`] gives exactly this text.

@@ -51,6 +51,9 @@ pub struct Args {
     /// Give each copy of the hub this many cores to itself.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     cores: Option<u16>,
+    /// A workload of the same shape, in place of `hub.toml`.
+    #[arg(long)]
+    file: Option<std::path::PathBuf>,
     /// Run each member as a kernel, in a drill. They then need several times the hub's cores.
     #[arg(long)]
     real_members: bool,
@@ -162,7 +165,14 @@ fn climb(
     let rising = std::iter::successors(Some(f64::from(args.from)), |rate| Some(rate * STEP_RATIO));
     let rates: Vec<f64> =
         [f64::from(args.from)].into_iter().chain(rising.take_while(|rate| *rate <= args.to.into())).collect();
-    let text = workload(args, rig, references, &rates).context("hub.toml has changed its shape")?;
+    let file = args
+        .file
+        .as_ref()
+        .map_or(Ok(WORKLOAD.into()), std::fs::read_to_string)
+        .context("cannot read --file")?;
+    Workload::parse(&file, None, None)?;
+    let text =
+        workload(&file, args, rig, references, &rates).context("the workload lacks the shape of hub.toml")?;
     let workload = Workload::parse(&text, Some(rig.seed), Some(rig.copies))?;
     let keep = rig.keep.as_ref().map(|dir| dir.join(format!("{references}-references")));
     let mut late_p99_ms = f64::NAN;
@@ -202,8 +212,8 @@ fn climb(
 }
 
 /// The file, with these sizes and rates and no fault. Its streams keep their shares of the rate.
-fn workload(args: &Args, rig: &rig::Args, references: u32, rates: &[f64]) -> Option<String> {
-    let mut file: Table = WORKLOAD.parse().ok()?;
+fn workload(text: &str, args: &Args, rig: &rig::Args, references: u32, rates: &[f64]) -> Option<String> {
+    let mut file: Table = text.parse().ok()?;
     let (kernels, step_s) = (FIRST_MEMBER as i64 + i64::from(args.peers), f64::from(args.step_s));
     file.remove("fault");
     file.remove("pass");

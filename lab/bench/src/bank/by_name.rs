@@ -1,0 +1,128 @@
+//! Banks that pay each other's aliases through one hub.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use rand_distr::Zipf;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::sleep;
+use vatkeep_client::{Error, Ref};
+use vatkeep_rig::examples::{Decision, Refusal};
+
+use super::{Bank, Deal, Escrow, Ledger};
+use crate::rig::{Object, Rig};
+use crate::waits::{PATIENCE, POLL, pieces, together};
+
+const ALIASES_AT_ONCE: u64 = 1000;
+
+pub struct Scheme {
+    /// Its one escrow and its ledgers, with what each balance must be.
+    pub books: Arc<Bank>,
+    pub hub: Object,
+    pub banks: Vec<Object>,
+}
+
+fn member(place: usize) -> String {
+    format!("bank{place}")
+}
+
+fn alias(account: u64) -> String {
+    format!("+4470{account:08}")
+}
+
+fn holder(account: u64) -> String {
+    format!("Holder Number{account}")
+}
+
+impl Scheme {
+    /// The first kernel has the hub, the last the directory, and each of the others a bank.
+    pub async fn open(rig: &Arc<Rig>, accounts_each: u64) -> Result<Arc<Self>> {
+        let last = rig.network.kernels() - 1;
+        let address = |kernel: usize, vat: &str| format!("{}/{vat}", rig.network.id(kernel));
+        rig.deploy(last, "directory", vatkeep_vats::DIRECTORY).await?;
+        let directory = address(last, "directory");
+        let escrow = rig.deploy(0, "escrow", vatkeep_vats::ESCROW).await?;
+        escrow.call::<()>("enrol", (&directory,)).await?;
+        let hub = rig.deploy_with(0, "hub", vatkeep_vats::HUB, &(escrow.url,)).await?;
+
+        let (mut ledgers, mut tellers, mut banks) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, kernel) in (1..last).enumerate() {
+            let ledger = rig.deploy_with(kernel, "ledger", vatkeep_vats::LEDGER, &("EUR",)).await?;
+            ledger.call::<()>("enrol", (&directory,)).await?;
+            let terms = json!({"debit": [[0, u64::MAX]], "limit": i64::MAX});
+            let mandate = rig.introduce(&ledger.make("mandate", ("hub", terms)).await?, 0).await?;
+            tellers.push((place, escrow.call::<Ref>("connect", (member(place), mandate)).await?));
+            let bank = rig.deploy_with(kernel, "bank", vatkeep_vats::BANK, &(ledger.url,)).await?;
+            hub.call::<()>("admit", (member(place), address(kernel, "bank"))).await?;
+            bank.call::<()>("join", (address(0, "hub"),)).await?;
+            ledgers.push(ledger);
+            banks.push(bank);
+        }
+        let loads = ledgers.into_iter().zip(banks.clone()).map(|(ledger, bank)| async move {
+            let ledger = Ledger::open(ledger, accounts_each).await?;
+            set_aliases(&bank, accounts_each).await?;
+            Ok(ledger)
+        });
+        let books = Bank {
+            escrows: vec![Escrow { object: escrow, ledgers: tellers }],
+            ledgers: together(banks.len(), loads).await?,
+            accounts: Zipf::new(accounts_each as f64, 0.99)?,
+            memo: None,
+            ids: rig.ids.clone(),
+            has_receipts: false,
+        };
+        Ok(Arc::new(Self { books: Arc::new(books), hub, banks }))
+    }
+
+    /// Pays a swap's payee by alias, with a check of the name, under an idempotency key.
+    pub async fn pay(&self, deal: &Deal) -> Result<()> {
+        #[derive(Debug, Deserialize)]
+        struct Payment {
+            id: String,
+            outcome: Decision,
+            amount: i64,
+            payee: Payee,
+        }
+        #[derive(Debug, Deserialize)]
+        struct Payee {
+            ledger: String,
+            account: u64,
+        }
+        let [(from, account, _), (to, payee, amount)] = deal.legs[..] else { unreachable!("it is a swap") };
+        let (id, bank) = (self.books.ids.draw(), &self.banks[from]);
+        let order = json!({
+            "id": id, "account": account, "amount": amount,
+            "to": format!("{}@{}", alias(payee), member(to)), "name": holder(payee),
+        });
+        let (mut key, start) = (id.clone(), Instant::now());
+        let paid: Payment = loop {
+            match bank.client.call_with_key(bank.url, "pay", &(&order,), &key).await {
+                Err(error) if asks_for_a_repeat(&error) && start.elapsed() < PATIENCE => sleep(POLL).await,
+                answer => break answer?,
+            }
+            key = self.books.ids.draw();
+        };
+        let is_to_payee = paid.payee.ledger == member(to) && paid.payee.account == payee;
+        ensure!(
+            paid.outcome == Decision::Committed && paid.id == id && paid.amount == amount && is_to_payee,
+            "payment {id} was answered with {paid:?}"
+        );
+        self.books.expect(deal);
+        Ok(())
+    }
+}
+
+fn asks_for_a_repeat(error: &Error) -> bool {
+    let refusal = error.data.as_ref().and_then(|data| data.decode::<Refusal>().ok());
+    refusal.is_some_and(|refusal| refusal.repeat)
+}
+
+async fn set_aliases(bank: &Object, accounts: u64) -> Result<()> {
+    for (first, count) in pieces(accounts, ALIASES_AT_ONCE) {
+        let row = |account| json!({"alias": alias(account), "account": account, "name": holder(account)});
+        bank.call::<()>("set_aliases", (Vec::from_iter((first..first + count).map(row)),)).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! Payments by name, as banks make them: each to an alias at another bank, through one hub.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::bank::Scheme;
+use crate::report::Report;
+use crate::rig;
+use crate::settle::hold_by;
+use crate::upkeep;
+use crate::waits::{Waits, ms_since, s_since, seconds};
+
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// The hub and the directory have a kernel each, beside theirs.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
+    banks: u16,
+    /// Over all the banks, each with an alias. They are drawn by Zipf 0.99 within each.
+    #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
+    accounts: u64,
+    /// How many payments to time one by one.
+    #[arg(long, default_value_t = 200)]
+    lone: u32,
+    /// How long to hold saturation.
+    #[arg(long, default_value = "10", value_parser = seconds)]
+    seconds: Duration,
+    /// Payments in flight at saturation.
+    #[arg(long, default_value_t = 3072, value_parser = clap::value_parser!(u32).range(1..))]
+    window: u32,
+    #[command(flatten)]
+    upkeep: upkeep::Args,
+}
+
+pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
+    let all = 0..usize::from(args.banks) + 2;
+    let rig = args.upkeep.rig(rig, all.end).await?;
+    let start = Instant::now();
+    let scheme = Scheme::open(&rig, args.accounts.div_ceil(args.banks.into())).await?;
+    report.figure("set_up_s", s_since(start));
+    rig.quiet(all.clone()).await?;
+
+    let upkeep = args.upkeep.start(&scheme.books, Some(&scheme)).await?;
+    let (cranks_before, paying) = (rig.cranks().await?, scheme.clone());
+    let pay = move |rng: &mut SmallRng| {
+        let (scheme, deal) = (paying.clone(), paying.books.draw(rng, 1));
+        async move { scheme.pay(&deal).await.map(|()| true) }
+    };
+    let warm_up = args.upkeep.warm_up(args.seconds);
+    let (payments, seconds, cpu_s) = hold_by(&rig, args.window, [warm_up, args.seconds], pay.clone()).await?;
+    ensure!(payments > 0.0, "no payment ended in {seconds:.1} s");
+    report.figure("payments_per_s", payments / seconds);
+    report.figure("cores", cpu_s / seconds);
+    report.figure("payments_per_core_s", payments / cpu_s);
+    upkeep.stop(&scheme.books, report).await?;
+    rig.quiet(all.clone()).await?;
+    report.figure(
+        "cranks_per_payment",
+        (rig.cranks().await? - cranks_before) as f64 / scheme.books.swaps() as f64,
+    );
+
+    let (mut rng, mut waits) = (SmallRng::seed_from_u64(0), Vec::new());
+    for _ in 0..args.lone {
+        let start = Instant::now();
+        pay(&mut rng).await?;
+        waits.push(ms_since(start));
+    }
+    report.figure("lone_p50_ms", Waits::from_iter(waits).percentile(50.0));
+    report.figure("max_rss_mib", rig.peak_rss_mib(all));
+    scheme.books.check().await?;
+    rig.check_tables().await?;
+    rig.stop().await
+}
