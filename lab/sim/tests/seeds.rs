@@ -139,31 +139,23 @@ fn seeds_in_which_a_clients_call_passes_on_a_refusal_keep_every_promise() {
     }
 }
 
-/// More seeds that have the slowest of every setting, with three copies.
-const SLOWEST: [u64; 9] =
-    [9_382_049, 13_637_777, 33_906_195, 45_525_433, 64_936_173, 84_231_189, 86_472_705, 97_927_387, 1657];
-
-/// Each has several cores, cold rows and tiny checkpoints. The open fault below ends about one such run in twelve, and
-/// any change moves it. Another seed takes the place of one that it ends, so that nine always settle.
+/// Each has several cores, cold rows and tiny checkpoints.
 #[test]
 fn seeds_with_the_slowest_disk_settle_in_time() {
     let seeds = [1273, 1459, 2575, 5425, 8413, 7_200_711, 11_000_491, 31_000_872].map(|seed| (seed, 3));
-    let seeds = seeds.into_iter().chain([(15_000_763, 4)]).chain(SLOWEST.map(|seed| (seed, 3)));
-    let settled = seeds.filter(|&(seed, copies)| {
+    for (seed, copies) in seeds.into_iter().chain([(15_000_763, 4)]) {
         let seed = FIRST_SEED_WITH_CORES + seed;
-        let failures = run_seeds(seed..seed + 1, copies, 1, 1).failures;
-        let shed = "Rejected(QueueFull, DidNotRun), which nothing durable explains";
-        assert!(failures.iter().all(|(_, why)| why.contains(shed)), "{failures:?}");
-        failures.is_empty()
-    });
-    assert_eq!(settled.take(9).count(), 9);
+        assert_eq!(run_seeds(seed..seed + 1, copies, 1, 1).failures, []);
+    }
 }
 
 /// A change to the kernel moves this fault from seed to seed, so it tries several that have the slowest of every setting.
 #[test]
 #[should_panic = "was seen as Rejected(QueueFull, "]
 fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
-    for seed in SLOWEST.map(|seed| FIRST_SEED_WITH_CORES + seed) {
+    let seeds =
+        [9_382_049, 13_637_777, 33_906_195, 45_525_433, 64_936_173, 84_231_189, 86_472_705, 97_927_387, 1657];
+    for seed in seeds.map(|seed| FIRST_SEED_WITH_CORES + seed) {
         assert_eq!(run_seeds(seed..seed + 1, 3, 1, 1).failures, []);
     }
 }
