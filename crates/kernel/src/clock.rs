@@ -24,12 +24,9 @@ pub struct MachineTime {
 
 /// The wall clock and the machine's agree if they differ by no more.
 const AGREEMENT_MS: u64 = 1000;
-/// A downtime that is known this closely counts as measured. What is missed is the trip of one message between copies,
-/// and every decision already waits for such a trip to be committed.
-const CLOSE_MS: u64 = 250;
 /// The least and the most of a downtime of which nothing is known.
 pub(crate) const UNMEASURED: (u64, u64) = (0, u64::MAX);
-/// No boot is quicker. It keeps the moments before a gap apart from those after, though both are rounded up.
+/// It keeps the moments before a gap apart from those after, though both are rounded up. Only a hand-over is quicker.
 const LEAST_GAP_MS: u64 = 2;
 
 /// The last boots at which time may have passed uncounted, oldest first: the moment after each, and how much at the most.
@@ -37,11 +34,13 @@ const LEAST_GAP_MS: u64 = 2;
 pub(crate) struct Gaps([(Moment, u64); 8]);
 
 impl Gaps {
-    /// The oldest is put down to the one after it, which can only overstate.
+    /// The shortest is put down to the one after it, which can only overstate, and by the least.
     fn push(&mut self, after: Moment, most_ms: u64) {
-        self.0[1].1 = self.0[1].1.saturating_add(self.0[0].1);
-        self.0[0] = (after, most_ms);
-        self.0.rotate_left(1);
+        let shortest = (0..self.0.len()).min_by_key(|&nth| self.0[nth].1).expect("there are some");
+        let from_shortest = &mut self.0[shortest..];
+        let (_, shortest_ms) = std::mem::replace(&mut from_shortest[0], (after, most_ms));
+        from_shortest.rotate_left(1);
+        from_shortest[0].1 = from_shortest[0].1.saturating_add(shortest_ms);
     }
 }
 
@@ -85,9 +84,13 @@ impl Clock {
         let (mut least_ms, most_ms) = measure(now, machine, saved, &last).unwrap_or(last_record_ms);
         let mut gaps = last.gaps;
         let has_run = saved.0 > 0 || last.wall_lead_ms.is_some();
-        if most_ms.saturating_sub(least_ms) > CLOSE_MS && has_run {
-            least_ms = least_ms.max(LEAST_GAP_MS);
-            gaps.push(Moment(saved.0 + least_ms), most_ms.saturating_sub(least_ms));
+        if most_ms > least_ms && has_run {
+            let gap_ms = least_ms.max(LEAST_GAP_MS);
+            // A short doubt may as well touch the first moments after it. A long one must not.
+            if most_ms - least_ms > AGREEMENT_MS {
+                least_ms = gap_ms;
+            }
+            gaps.push(Moment(saved.0 + gap_ms), most_ms - least_ms);
         }
         let (downtime_ms, moment) = (last.downtime_ms + least_ms, Moment(saved.0 + least_ms));
         let wall_lead_ms = Some(now.wall.0.wrapping_sub(moment.0).cast_signed());
@@ -170,12 +173,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_downtime_counts_for_its_least_and_is_in_doubt_only_if_it_is_not_closely_known() {
-        for (most_ms, uncounted_ms) in [(7040, 0), (7600, 600)] {
+    fn a_downtime_counts_for_its_least_and_all_the_rest_is_in_doubt() {
+        for (most_ms, uncounted_ms) in [(7000, 0), (7001, 1), (7040, 40), (7600, 600)] {
             let (clock, _) = Clock::resume(Now::default(), None, (7000, most_ms), 100, Anchor::default());
             assert_eq!((clock.moment(), clock.uptime_ms()), (Moment(7100), 100));
             assert_eq!(clock.uncounted_ms(Moment(100)), uncounted_ms);
         }
+    }
+
+    #[test]
+    fn hand_overs_neither_hurry_the_clock_nor_spread_the_doubt_of_an_earlier_reboot() {
+        let (mut clock, mut anchor) = Clock::resume(Now::default(), None, UNMEASURED, 100, Anchor::default());
+        let begun = clock.moment();
+        for count in 1..=20 {
+            (clock, anchor) = Clock::resume(Now::default(), None, (0, 5), 100 + 10 * count, anchor);
+            assert_eq!((clock.ms_since(begun), clock.uncounted_ms(begun)), (10 * count, 5 * count));
+        }
+        assert_eq!(clock.uncounted_ms(Moment(100)), u64::MAX);
     }
 
     #[test]

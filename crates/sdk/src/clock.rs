@@ -51,8 +51,8 @@ impl Moment {
         Duration::from_millis(Self::now().0.saturating_sub(self.0))
     }
 
-    /// At most this much more has passed. The steady clock misses the length of a failover, and after a reboot or a move
-    /// it may have missed any length.
+    /// At most this much more has passed. The steady clock may miss a round trip at a hand-over, about half a second
+    /// at a failover, and any length after a reboot or a move.
     pub fn uncounted(self) -> Duration {
         let since = vatkeep_abi::Moment(self.0);
         Duration::from_millis(history::own_step(|| crank::host(|host| Ok(host.uncounted_ms(since)))))
