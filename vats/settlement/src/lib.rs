@@ -14,6 +14,7 @@ pub mod resync;
 mod retention;
 mod scope;
 pub mod wire;
+mod words;
 
 pub use cause::{Cause, Refusal};
 pub use directory::{Directory, DirectoryCalls};

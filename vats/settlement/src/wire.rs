@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::{Eventual, prelude::*};
+pub use vatkeep_settlement_core::End;
 
 pub use crate::{
     cause::Reason,
@@ -21,16 +22,6 @@ pub const MAX_REFERENCE_BYTES: usize = 140;
 pub(crate) const DEAL_FACT: &str = "+";
 /// Why a second reserve is refused. Version 0.6 says so of a deal too, and so cannot confirm its hold.
 pub(crate) const ALREADY_HELD: &str = "the ledger already holds this try";
-
-/// A try ends once, and in the same way at every ledger.
-#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
-pub enum End {
-    Committed,
-    /// Its holds are freed, and its keys used up.
-    Refunded,
-    /// Its holds and its keys are freed.
-    Dropped,
-}
 
 /// One end of a payment.
 #[record(compact)]
@@ -153,27 +144,14 @@ pub fn items(mut batch: &[u8]) -> impl Iterator<Item = Result<Item<'_>>> {
     })
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub enum Objection {
-    /// The try can never commit. Its keys here are used up.
-    Declined(Reason),
-    /// The ledger has done nothing, and does not say that the ID is unpaid.
-    Refused(Reason),
-    /// The same, since an account has paid the ID.
-    Paid(Owner),
-    /// The ledger has no hold to commit, or has ended the try otherwise.
-    Lost,
-    /// The ledger has done nothing, since it would hold so much only for a firm reserve.
-    Deferred,
-    /// The ledger holds the share, and gives its vote when it is asked by `vote`.
-    Screening,
-}
+pub type Objection = vatkeep_settlement_core::Objection<Reason, Owner>;
 
-impl Objection {
-    /// Whether other tries' holds may be all that is in the way.
-    pub(crate) fn is_for_room(&self) -> bool {
-        matches!(self, Self::Refused(Reason { code: crate::Cause::OverLimit | crate::Cause::Overflow, .. }))
-    }
+/// Whether other tries' holds may be all that is in the way.
+pub(crate) fn is_for_room(objection: &Objection) -> bool {
+    matches!(
+        objection,
+        Objection::Refused(Reason { code: crate::Cause::OverLimit | crate::Cause::Overflow, .. })
+    )
 }
 
 /// Each with its item's place in the batch, in order.

@@ -118,9 +118,11 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         let (end, outcome) = (self.end(), self.outcome());
         let result = change(self);
         assert!(end.is_none() || self.end() == end, "a try ends once");
-        assert!(outcome == Outcome::Pending || self.outcome() == outcome, "an outcome never changes");
-        let is_refund = self.end() == Some(End::Refunded);
-        assert!(self.outcome() != Outcome::Refunded || is_refund, "only a refund is called refunded");
+        if self.outcome() != outcome {
+            assert!(outcome == Outcome::Pending, "an outcome never changes");
+            let is_refund = self.end() == Some(End::Refunded);
+            assert!(self.outcome() == Outcome::Committed || is_refund, "only a refund is called refunded");
+        }
         result
     }
 

@@ -26,7 +26,9 @@ pub struct Head<R, O, W> {
     pub witnessed: Option<Witnessed<W>>,
 }
 
+/// Every rule reads its tag, so that is a byte of its own, and not hidden in the host's reason.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
+#[repr(u8)]
 pub enum State<R, O> {
     /// It waits for votes, or for its condition.
     Preparing,
@@ -170,18 +172,21 @@ impl<R, O, W> Head<R, O, W> {
 impl Part {
     pub fn to_byte(self) -> u8 {
         let Duties { keeps_refund, keeps_mark, ends_last, may_disagree } = self.duties;
-        let flags = [self.is_sent, keeps_refund, keeps_mark, ends_last, may_disagree];
-        let flags = flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag));
-        flags << 3 | self.stage as u8
+        self.stage as u8
+            | u8::from(self.is_sent) << 3
+            | u8::from(keeps_refund) << 4
+            | u8::from(keeps_mark) << 5
+            | u8::from(ends_last) << 6
+            | u8::from(may_disagree) << 7
     }
 
     pub fn from_byte(byte: u8) -> Self {
         use Stage::*;
         const STAGES: [Stage; 8] = [Asked, Held, Absent, Unknown, Recalled, Done, Unmarked, Revived];
-        let [is_sent, keeps_refund, keeps_mark, ends_last, may_disagree] =
-            core::array::from_fn(|nth| byte >> (3 + nth) & 1 == 1);
-        let duties = Duties { keeps_refund, keeps_mark, ends_last, may_disagree };
-        Self { stage: STAGES[usize::from(byte & 7)], is_sent, duties }
+        let bit = |nth: u8| byte >> nth & 1 == 1;
+        let duties =
+            Duties { keeps_refund: bit(4), keeps_mark: bit(5), ends_last: bit(6), may_disagree: bit(7) };
+        Self { stage: STAGES[usize::from(byte & 7)], is_sent: bit(3), duties }
     }
 
     /// It comes to a stage at which no answer is awaited.

@@ -100,7 +100,7 @@ impl Escrow {
 
     /// Whether it only repeats a settlement here that has the same outcome, and differs in `id_per_payer`.
     #[cold]
-    pub(super) fn has_twin(&self, number: u64, attempt: &Try) -> bool {
+    pub(super) fn has_twin(&self, number: u64, attempt: &Try, outcome: Outcome) -> bool {
         let legs = sorted(attempt.postings());
         let Some((_, account, Label::Connected(ledger))) = legs.first().cloned() else { return false };
         let payer = (!attempt.id_per_payer).then_some(Side { ledger, account });
@@ -109,7 +109,7 @@ impl Escrow {
             .get(&attempt.id.key_of(payer.as_ref(), self.counts.salt))
             .filter(|twin| *twin != number);
         twin.and_then(|twin| self.look_up(twin))
-            .is_some_and(|twin| twin.status.outcome == attempt.outcome && sorted(twin.legs) == legs)
+            .is_some_and(|twin| twin.status.outcome == outcome && sorted(twin.legs) == legs)
     }
 
     pub(super) fn list_settlements(

@@ -4,6 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Desk, Escrow, EscrowCalls, EscrowReader, Filter, Status,
+    attempt::Event,
     courier::{Courier, Task},
     flight::Flight,
     lone::Lone,
@@ -64,7 +65,7 @@ impl Escrow {
         };
         ensure!(self.may_decide(number), "the escrow was restored, and has yet to hear how `{id}` stands");
         self.forget_condition(number);
-        self.revise(this, number, |attempt| attempt.cancel());
+        self.revise(this, number, |attempt| attempt.apply(Event::Cancel));
         Ok(())
     }
 
@@ -87,7 +88,7 @@ impl Escrow {
         let number =
             self.numbers.get(&Id::of(id).key_of(payer, self.counts.salt)).filter(is_heir).unwrap_or(number);
         if self.may_decide(number) {
-            self.revise(this, number, |attempt| attempt.cancel());
+            self.revise(this, number, |attempt| attempt.apply(Event::Cancel));
         }
     }
 

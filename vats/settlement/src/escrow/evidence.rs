@@ -59,11 +59,11 @@ pub struct SlowAnswer {
 impl Try {
     /// Notes the time, if `change` decides the try.
     pub fn timing<R>(&mut self, now: Moment, change: impl FnOnce(&mut Self) -> R) -> R {
-        let (was_open, ms) = (self.end.is_none(), now.0.saturating_sub(self.begun.0));
+        let (was_open, ms) = (self.end().is_none(), now.0.saturating_sub(self.begun));
         let result = change(self);
-        if self.has_when && was_open && self.end.is_some() {
+        if self.has_when && was_open && self.end().is_some() {
             self.date_deal(vatkeep_sdk::now());
-        } else if ms >= SLOW_MS && was_open && self.end.is_some() {
+        } else if ms >= SLOW_MS && was_open && self.end().is_some() {
             self.timeline.insert(0, Delay { part: DECISION, is_end: false, ms });
         }
         result
@@ -71,9 +71,11 @@ impl Try {
 
     /// A restore loses count of how long a deal has waited, so that goes by the wall clock. The earliest date stands.
     pub fn date_deal(&mut self, at: Time) {
+        if !self.has_when {
+            return;
+        }
         let ms = at.0.saturating_sub(self.terms.submitted.0);
         match self.timeline.iter_mut().find(|it| it.part == DECISION) {
-            _ if !self.has_when => {}
             Some(decision) => decision.ms = decision.ms.min(ms),
             None => self.timeline.insert(0, Delay { part: DECISION, is_end: false, ms }),
         }
@@ -90,22 +92,22 @@ impl Try {
     }
 
     pub fn note_applied(&mut self, part: usize, at: Time) {
-        self.applied.resize(self.progress.len(), Time(0));
+        self.applied.resize(self.parts().len(), Time(0));
         self.applied[part] = at;
     }
 
     /// When a commit's lines beside the escrow were written. Those that still wait for another kernel are about to be.
     pub fn written_beside(&self, is_beside: impl Fn(&str) -> bool) -> Option<Time> {
-        let beside = (0..self.progress.len()).filter(|part| is_beside(&self.terms.parts[*part].ledger));
+        let beside = (0..self.parts().len()).filter(|part| is_beside(&self.terms.parts[*part].ledger));
         beside.filter_map(|part| self.applied_at(part).or_else(|| self.waits_to_end(part).then(now))).min()
     }
 
     /// The lines that were lost with the escrow were written just after the first other kernel had the end.
     pub fn date_beside(&mut self, at: Time) {
         self.date_deal(at);
-        for part in 0..self.progress.len() {
-            if (self.witnessed.is_some() || self.progress[part].duties.ends_last)
-                && self.progress[part].stage != Stage::Done
+        for part in 0..self.parts().len() {
+            if (self.witnessed.is_some() || self.parts()[part].duties.ends_last)
+                && self.parts()[part].stage != Stage::Done
             {
                 self.note_applied(part, self.applied_at(part).map_or(at, |other| other.min(at)));
             }
@@ -114,11 +116,11 @@ impl Try {
 
     /// Comes before the answer is heard.
     pub fn time_answer(&mut self, part: usize, now: Moment) {
-        let ms = now.0.saturating_sub(self.begun.0);
+        let ms = now.0.saturating_sub(self.begun);
         if ms >= SLOW_MS {
             // The last are the slowest.
             self.timeline.truncate(MOST_DELAYS - 1);
-            self.timeline.push(Delay { part, is_end: self.progress[part].stage != Stage::Asked, ms });
+            self.timeline.push(Delay { part, is_end: self.parts()[part].stage != Stage::Asked, ms });
         }
     }
 }
@@ -158,7 +160,7 @@ impl Escrow {
                 .terms
                 .when_from
                 .clone()
-                .filter(|_| attempt.end.is_none() && attempt.when == Some(super::recovery::LOST_WHEN));
+                .filter(|_| attempt.end().is_none() && attempt.when == Some(super::recovery::LOST_WHEN));
             let name = |part: usize| attempt.terms.parts[part].name().clone();
             for &Delay { part, is_end, ms } in &attempt.timeline {
                 let step = if is_end { "end" } else { "reserve" }.to_owned();
@@ -167,8 +169,7 @@ impl Escrow {
                     _ => timeline.push(SlowAnswer { ledger: name(part), step, ms }),
                 }
             }
-            awaits
-                .extend((0..attempt.progress.len()).filter(|&part| attempt.progress[part].is_sent).map(name));
+            awaits.extend((0..attempt.parts().len()).filter(|&part| attempt.parts()[part].is_sent).map(name));
         }
         Some(Evidence {
             status,

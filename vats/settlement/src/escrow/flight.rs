@@ -8,18 +8,17 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Escrow, Status,
-    attempt::{Stage, Try},
+    attempt::{Event, Stage, vetted},
     courier::{Courier, Task},
     lone::Lone,
-    round::{Round, find},
+    round::{InHand, Round, find},
     settle::Next,
 };
 use crate::{
     Cause,
-    cause::Reason,
     ledger::DoorCalls,
     packing::{pack, unpack},
-    wire::{self, End, Objection, Objections},
+    wire::{self, End, Objections},
 };
 
 /// How long answers that have come may wait for the rest of their flight's, or a timeout goes unchecked.
@@ -136,12 +135,11 @@ pub(super) struct Aloft {
 impl Aloft {
     /// For a round whose tries have no flight yet.
     pub fn of(round: &Round, sent: Vec<Sent>) -> Self {
-        let undecided = round.iter().filter(|it| it.attempt.end.is_none());
         Self {
             earlier: Vec::new(),
             ids: Vec::new(),
             sent,
-            timeouts: undecided.filter_map(|it| Some((it.number, it.attempt.due?))).collect(),
+            timeouts: round.iter().filter_map(|it| Some((it.number, it.attempt.deadline()?))).collect(),
         }
     }
 
@@ -174,7 +172,7 @@ impl Aloft {
             Courier::spawn(this, Task::Carry(Flight::new(some, Vec::new(), false, false)));
         }
         // Until its timeout, nothing needs the votes of a plain try but all together.
-        let has_only_votes = || round.iter().all(|it| it.attempt.end.is_none() && !it.attempt.has_when);
+        let has_only_votes = || round.iter().all(|it| it.attempt.end().is_none() && !it.attempt.has_when);
         let is_patient = match self.sent.len() {
             0 if self.timeouts.is_empty() => return None,
             0 => false,
@@ -184,22 +182,16 @@ impl Aloft {
     }
 }
 
-/// A try that can no longer commit waits for no hook, which may itself be waiting for a leg that was put off. Their ledgers hold it.
+/// Stops waiting for the hooks of tries that can no longer commit.
 #[cold]
 fn waive_votes(round: &mut Round, awaited: &mut Vec<Sent>) {
     let votes = awaited.iter().filter(|(message, _)| message.is_vote);
     let mut votes = std::collections::BTreeSet::from_iter(votes.map(|(message, _)| message.parts[0]));
-    for it in round {
-        let (number, has_ended, progress) = (it.number, it.attempt.end.is_some(), &mut it.attempt.progress);
-        let has_answered = |part: usize| {
-            matches!(progress[part].stage, Stage::Held | Stage::Absent) || votes.contains(&(number, part))
-        };
-        if has_ended
-            || progress.iter().any(|it| it.stage == Stage::Absent) && (0..progress.len()).all(has_answered)
-        {
-            for (part, progress) in progress.iter_mut().enumerate() {
-                if progress.stage == Stage::Asked && votes.remove(&(number, part)) {
-                    (progress.stage, progress.is_sent) = (Stage::Held, false);
+    for InHand { number, attempt } in round {
+        if attempt.waives_votes(|part| votes.contains(&(*number, part))) {
+            for part in 0..attempt.parts().len() {
+                if attempt.parts()[part].stage == Stage::Asked && votes.remove(&(*number, part)) {
+                    attempt.apply(Event::VoteWaived(part));
                 }
             }
         }
@@ -240,7 +232,7 @@ impl Escrow {
         }
         self.advance(&mut round);
         timeouts.retain(|&(number, due)| match find(&mut round, number) {
-            Some(it) => it.attempt.end.is_none() && now <= due,
+            Some(it) => it.attempt.end().is_none() && now <= due,
             None => !is_checked(due),
         });
         (round, Aloft { earlier, timeouts, ..Aloft::default() })
@@ -259,55 +251,39 @@ impl Escrow {
             Ok((objections, times)) => (Ok(objections), times),
             Err(error) => (Err(error), None),
         };
-        if answer.iter().flatten().any(|(_, it)| it.is_for_room()) {
+        if answer.iter().flatten().any(|(_, it)| wire::is_for_room(it)) {
             self.begin_sweep(this, &message.ledger);
         }
         let mut answer = answer.map(|objections| objections.into_iter().peekable());
         let (mut is_lost, mut is_refused, now) = (false, false, Moment::now());
         for (place, &(number, part)) in (0..).zip(&message.parts) {
             let said = answer.as_mut().map(|objections| objections.next_if(|(its, _)| *its == place));
-            let Some(it) = find(round, number).filter(|it| it.attempt.progress[part].is_sent) else {
+            let Some(it) = find(round, number).filter(|it| it.attempt.parts()[part].is_sent) else {
                 continue;
             };
             it.attempt.time_answer(part, now);
-            if let (Some(times), Some(End::Committed)) = (&times, it.attempt.end) {
+            if let (Some(times), Some(End::Committed)) = (&times, it.attempt.end()) {
                 it.attempt.note_applied(part, times.of(place));
             }
-            let before = it.attempt.progress[part].stage;
-            if before == Stage::Revived
-                && self.awaits_upgrade(
-                    it,
-                    part,
-                    said.as_ref().ok().and_then(|it| it.as_ref().map(|it| &it.1)),
-                )
-            {
+            let said = said.map(|objection| objection.map(|(_, objection)| objection));
+            let is_revived = it.attempt.parts()[part].stage == Stage::Revived;
+            if is_revived && self.awaits_upgrade(it, part, said.as_ref().ok().and_then(Option::as_ref)) {
                 continue;
             }
-            match said {
-                Ok(Some((_, Objection::Screening)))
-                    if !message.is_vote && matches!(before, Stage::Asked | Stage::Revived) =>
-                {
-                    awaited.push(self.ask_for_vote(message, number, part));
-                }
-                Err(error) if message.is_vote => it.attempt.lose_vote(part, error),
-                Ok(objection) => it.attempt.hear(part, objection.map(|(_, objection)| objection)),
-                Err(error) => {
-                    is_refused |= error.is_backpressure() && it.attempt.progress[part].stage != Stage::Asked;
-                    it.attempt.fail(part, error);
-                }
+            let answer = match said {
+                Ok(objection) => Ok(objection.map(vetted)),
+                Err(error) => Err(it.attempt.failure(part, error, message.is_vote)),
+            };
+            let Message { is_vote, is_remote, .. } = *message;
+            let effects = it.attempt.apply(Event::Heard { part, answer, is_vote, is_remote });
+            if effects.ask_for_vote {
+                awaited.push(self.ask_for_vote(message, number, part));
             }
-            let stage = it.attempt.progress[part].stage;
-            if stage == Stage::Done && message.is_remote {
-                it.is_confirmed = true;
-                it.attempt.let_all_end();
-            }
-            if before == Stage::Revived && !it.attempt.is_revived() {
+            if effects.go_on {
                 Courier::spawn(this, Task::GoOnFunded(number));
             }
-            is_lost |= stage == Stage::Unknown
-                || stage == before
-                    && matches!(stage, Stage::Unmarked | Stage::Revived)
-                    && !it.attempt.progress[part].is_sent;
+            is_refused |= effects.stall;
+            is_lost |= effects.resync;
         }
         if is_refused {
             self.stall(this, &message.ledger);
@@ -390,7 +366,7 @@ impl Escrow {
         };
         if next.is_none()
             && aloft.earlier.is_empty()
-            && count == attempt.progress.len()
+            && count == attempt.parts().len()
             && !attempt.needs_one_answer()
         {
             let lone = Lone::new(number, attempt);
@@ -427,7 +403,7 @@ impl Escrow {
             "{count} settlements share this call; give the ID of one to the escrow's `cancel`"
         );
         for it in round.iter_mut().filter(|it| self.may_decide(it.number)) {
-            it.attempt.timing(Moment::now(), Try::cancel);
+            it.attempt.timing(Moment::now(), |attempt| attempt.apply(Event::Cancel));
         }
         self.advance(&mut round);
         self.gather(this, &round);
@@ -441,23 +417,4 @@ impl Escrow {
             .for_each(|flight| Courier::spawn(this, Task::Carry(flight)));
         None
     }
-}
-
-impl Try {
-    pub fn can_be_cancelled(&self) -> bool {
-        self.end.is_none() || self.is_deferred()
-    }
-
-    /// One that has been put off cannot be refunded any more, so it leaves that to the firm try.
-    pub fn cancel(&mut self) {
-        if self.is_deferred() {
-            self.reason = Some(cancelled().into())
-        } else {
-            self.abort(End::Refunded, cancelled())
-        }
-    }
-}
-
-pub(super) fn cancelled() -> Reason {
-    Reason::new(Cause::ByOperator, "an operator cancelled the settlement")
 }

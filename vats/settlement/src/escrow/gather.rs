@@ -36,12 +36,12 @@ pub(super) struct Gathering {
     has_more: bool,
 }
 
-fn ledger_bit(name: &str) -> u64 {
-    1 << (name.bytes().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into())) % 61)
+fn ledger_bit(name: &[u8]) -> u64 {
+    1 << (name.iter().copied().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into())) % 61)
 }
 
 fn ledger_bits(attempt: &Try) -> u64 {
-    (0..attempt.progress.len()).fold(0, |bits, part| bits | ledger_bit(attempt.ledger(part)))
+    (0..attempt.parts().len()).fold(0, |bits, part| bits | ledger_bit(attempt.ledger_bytes(part)))
 }
 
 /// Fills a round up to what one crank may send.
@@ -58,7 +58,7 @@ impl Load {
         let (legs, bytes) = next.as_ref().map_or((1, 0), |InHand { attempt, .. }| {
             (
                 attempt.leg_count as usize,
-                attempt.progress.iter().map(|it| it.memo.len() + attempt.note.len()).sum(),
+                attempt.parcels.iter().map(|it| it.memo.len() + attempt.note.len()).sum(),
             )
         });
         (self.legs, self.bytes) = (self.legs + legs, self.bytes + bytes);
@@ -84,10 +84,11 @@ impl Escrow {
     pub(super) fn check_cold_links(&mut self, attempt: &Try, links: &[Link]) -> Result<()> {
         let (warm, span_ms) = (self.gathering.warm, (!attempt.has_when).then_some(attempt.terms.timeout_ms));
         for (part, link) in attempt.terms.parts.iter().zip(links) {
-            let is_cold = warm & ledger_bit(&part.ledger) == 0 || Moment::now() > link.probed + TRUST;
+            let is_cold =
+                warm & ledger_bit(part.ledger.as_bytes()) == 0 || Moment::now() > link.probed + TRUST;
             if link.is_remote && link.flow == Flow::Open && is_cold {
                 Self::probe(link, &part.ledger, span_ms).settled().transpose()?;
-                self.gathering.warm |= ledger_bit(&part.ledger);
+                self.gathering.warm |= ledger_bit(part.ledger.as_bytes());
                 self.keep_link(&part.ledger, &Link { probed: Moment::now(), ..self.link(&part.ledger) });
             }
         }
@@ -98,7 +99,7 @@ impl Escrow {
     pub(super) fn needs_no_company(&self, round: &Round) -> bool {
         let ledgers = || round.iter().fold(0, |bits, it| bits | ledger_bits(&it.attempt));
         let overtakes =
-            |it: &InHand| it.attempt.end.is_none() && ledger_bits(&it.attempt) & self.gathering.queued != 0;
+            |it: &InHand| it.attempt.end().is_none() && ledger_bits(&it.attempt) & self.gathering.queued != 0;
         round.len() >= TRIES_PER_LEDGER
             && round.len() >= TRIES_PER_LEDGER * ledgers().count_ones() as usize
             && !round.iter().any(overtakes)
@@ -113,8 +114,8 @@ impl Escrow {
 
     /// Queues the tries that owe a message.
     pub(super) fn gather(&mut self, this: Ref<Self>, round: &Round) {
-        for InHand { number, attempt, .. } in round.iter().filter(|it| it.attempt.owes_anything()) {
-            if attempt.end.is_none() {
+        for InHand { number, attempt } in round.iter().filter(|it| it.attempt.owes_anything()) {
+            if attempt.end().is_none() {
                 self.gathering.queued |= ledger_bits(attempt);
             }
             self.enqueue(this, *number);

@@ -48,7 +48,7 @@ impl Escrow {
                 if logged == 0 {
                     self.log(&Act::LastInside(last));
                 }
-                self.log(&Act::Facts(at, vec![(number, attempt.end, attempt.for_log())]));
+                self.log(&Act::Facts(at, vec![(number, attempt.end(), attempt.for_log())]));
                 logged += 1;
             }
             last -= 1;
@@ -59,7 +59,7 @@ impl Escrow {
     }
 
     fn has_ended_inside(&self, attempt: &Try) -> bool {
-        attempt.end != Some(End::Dropped)
+        attempt.end() != Some(End::Dropped)
             && self.located(attempt.terms.clone()).parts.iter().all(|it| it.is_beside)
     }
 

@@ -7,7 +7,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Escrow,
-    attempt::Try,
+    attempt::{Event, Try},
     flight::{Aloft, Flight, Message, PATIENCE},
     settle::Next,
 };
@@ -23,8 +23,7 @@ pub(super) struct Lone {
 
 impl Lone {
     pub fn new(number: u64, attempt: &Try) -> Self {
-        let due =
-            attempt.due.filter(|_| attempt.end.is_none()).map_or(u64::MAX, |due| due.0.saturating_add(1));
+        let due = attempt.deadline().map_or(u64::MAX, |due| due.0.saturating_add(1));
         Self { number, history: incarnation(), until: Moment(due).min(Moment::now() + PATIENCE) }
     }
 }
@@ -42,24 +41,25 @@ impl Escrow {
         let is_usual = is_agreed && lone.history == self.epoch.history && self.may_decide(number);
         let mut round = Vec::from_iter(is_usual.then(|| self.in_hand(number)).flatten());
         let Some(attempt) =
-            round.first_mut().map(|it| &mut it.attempt).filter(|it| it.progress.iter().all(|it| it.is_sent))
+            round.first_mut().map(|it| &mut it.attempt).filter(|it| it.parts().iter().all(|it| it.is_sent))
         else {
             return self.land_alone(this, number, &self.flight_of(lone, answers));
         };
         let now = Moment::now();
         for (part, answer) in answers.iter().enumerate() {
-            if attempt.end == Some(End::Committed)
+            if attempt.end() == Some(End::Committed)
                 && let Some(Ok((_, Some(times)))) =
                     answer.cast().settled().map(|it| crate::wire::read_answer(it, 1))
             {
                 attempt.note_applied(part, times.of(0));
             }
             attempt.time_answer(part, now);
-            attempt.hear(part, None);
+            // All have answered, so it does not matter which are elsewhere.
+            attempt.apply(Event::Heard { part, answer: Ok(None), is_vote: false, is_remote: false });
         }
         attempt.advance(Some(now));
         let is_applied =
-            attempt.end == Some(End::Committed) && attempt.is_finished() && !attempt.id_per_payer;
+            attempt.end() == Some(End::Committed) && attempt.is_finished() && !attempt.id_per_payer;
         self.note_votes(&round);
         if is_applied {
             self.put_down(&mut round);
@@ -79,7 +79,7 @@ impl Escrow {
                 let (is_remote, parts) = (self.link(&ledger).is_remote, vec![(number, part)]);
                 sent.push((Message { ledger, is_remote, is_vote: false, parts }, answer.cast()));
             }
-            timeouts.extend(attempt.due.filter(|_| attempt.end.is_none()).map(|due| (number, due)));
+            timeouts.extend(attempt.deadline().map(|due| (number, due)));
         }
         Flight::of_history(history, sent, timeouts, true, true)
     }

@@ -5,7 +5,6 @@
 //! repeats the end until each ledger has confirmed it.
 
 mod attempt;
-mod beside;
 mod book;
 mod calls;
 mod connections;

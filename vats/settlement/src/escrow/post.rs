@@ -6,7 +6,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Escrow,
-    attempt::{Owed, Stage, Try},
+    attempt::{Event, Owed, Stage, Try},
     flight::{Message, Sent},
     links::{Flow, Link, unavailable},
     round::{InHand, Round},
@@ -16,7 +16,7 @@ use crate::{
     Side,
     ledger::DoorCalls,
     packing::append,
-    wire::{End, Item, Share},
+    wire::{End, Item, Owner, Share},
 };
 
 /// Whether just one account pays, or receives, in a currency.
@@ -119,9 +119,10 @@ impl Escrow {
         {
             if !self.is_ready(&link) {
                 has_failed = true;
-                parts
-                    .iter()
-                    .for_each(|&(place, part)| round[place].attempt.fail(part, &unavailable(&ledger)));
+                for &(place, part) in &parts {
+                    let failure = round[place].attempt.failure(part, &unavailable(&ledger), false);
+                    round[place].attempt.apply(Event::Unsent(part, failure));
+                }
             } else if is_due {
                 let (door, bytes) = (link.door(), Bytes::from(bytes));
                 // A crank's moment is rounded up, and an expiry is not, so this one ends only after the timeout.
@@ -135,7 +136,7 @@ impl Escrow {
                 let Some(Err(error)) = answer.settled() else {
                     let firsts = parts
                         .iter()
-                        .filter(|&&(place, part)| round[place].attempt.progress[part].stage != Stage::Held);
+                        .filter(|&&(place, part)| round[place].attempt.parts()[part].stage != Stage::Held);
                     self.index_sent(&ledger, &link, firsts.map(|&(place, _)| round[place].number));
                     late_refund.inspect(|number| self.note_late_refund(&ledger, *number));
                     let parts = parts
@@ -159,9 +160,9 @@ impl Escrow {
 
     /// A link that is not ready may have ended some tries, whose other ledgers must hear of that.
     fn gather_for_sound_links(&mut self, this: Ref<Self>, round: &Round) {
-        for InHand { number, attempt, .. } in round {
+        for InHand { number, attempt } in round {
             let is_new = |part: usize| !self.owed.contains(&(attempt.ledger(part).to_owned(), *number));
-            if (0..attempt.progress.len()).any(|part| attempt.owes(part).is_some() && is_new(part)) {
+            if (0..attempt.parts().len()).any(|part| attempt.owes(part).is_some() && is_new(part)) {
                 self.enqueue(this, *number);
             }
         }
@@ -170,9 +171,9 @@ impl Escrow {
     fn batches(&self, round: &Round, draining: Option<&str>, links: Vec<Link>) -> Vec<(String, Batch)> {
         let mut links = links.into_iter();
         let (mut batches, mut places, mut secret) = (Vec::<(String, Batch)>::new(), BTreeMap::new(), None);
-        for (place, InHand { number, attempt, .. }) in round.iter().enumerate() {
+        for (place, InHand { number, attempt }) in round.iter().enumerate() {
             let (number, mut outline, mut recalls, mut tag) = (*number, None, None, None);
-            for (part, progress) in attempt.progress.iter().enumerate() {
+            for (part, parcel) in attempt.parcels.iter().enumerate() {
                 let Some(owed) = attempt.owes(part) else { continue };
                 let ledger = attempt.ledger(part);
                 let mut open = || {
@@ -196,15 +197,15 @@ impl Escrow {
                 let mut share =
                     || attempt.share(part, outline.get_or_insert_with(|| attempt.outline(number, secret)));
                 let item = match owed {
-                    Owed::Reserve => {
+                    Owed::Reserve { is_firm } => {
                         let timeout_ms = (!attempt.has_when).then_some(attempt.terms.timeout_ms);
                         Item::Reserve {
                             may_wait: attempt.may_wait,
                             number,
                             share: share(),
                             timeout_ms,
-                            is_firm: attempt.is_firm || progress.stage == Stage::Revived,
-                            memo: &progress.memo,
+                            is_firm,
+                            memo: &parcel.memo,
                         }
                     }
                     Owed::Mark => {
@@ -212,9 +213,8 @@ impl Escrow {
                         let (tag, share) = (secret.mark(number), Some(attempt.mark()));
                         Item::End { number: number + 1, end: End::Refunded, tag, share, note: &[] }
                     }
-                    Owed::End(end) => {
-                        let may_lack_keys = progress.stage != Stage::Held && attempt.keeps_refund(part);
-                        let share = (end == End::Refunded && may_lack_keys).then(share);
+                    Owed::End { end, with_share } => {
+                        let share = with_share.then(share);
                         batch.late_refund = batch.late_refund.or(share.as_ref().map(|_| number));
                         let tag = *tag.get_or_insert_with(|| secret.tag(number, end));
                         Item::End { number, end, tag, share, note: &attempt.note }
@@ -223,12 +223,13 @@ impl Escrow {
                         let terms = recalls.get_or_insert_with(|| self.terms_by_ledger(attempt))
                             [&batch.link.address]
                             .clone();
-                        let owner = attempt.owner().cloned().expect("a try with no owner owes no recall");
+                        let owner =
+                            Owner::clone(attempt.owner().expect("a try with no owner owes no recall"));
                         Item::Recall { owner, id: attempt.id.clone(), leg_count: attempt.leg_count, terms }
                     }
                 };
                 append(&mut batch.bytes, &item);
-                let due = attempt.due.filter(|_| owed == Owed::Reserve);
+                let due = attempt.due.map(Moment).filter(|_| matches!(owed, Owed::Reserve { .. }));
                 batch.expires = batch.expires.zip(due).map(|(latest, due)| latest.max(due));
             }
         }
@@ -239,9 +240,11 @@ impl Escrow {
     #[cold]
     fn recall_once(&self, attempt: &mut Try) {
         let mut asked = BTreeSet::new();
-        for (part, it) in attempt.terms.parts.iter().zip(&mut attempt.progress) {
-            if it.stage == Stage::Recalled && !it.is_sent && !asked.insert(self.link(&part.ledger).address) {
-                it.stage = Stage::Done;
+        for part in 0..attempt.parts().len() {
+            if attempt.owes(part) == Some(Owed::Recall)
+                && !asked.insert(self.link(attempt.ledger(part)).address)
+            {
+                attempt.apply(Event::RecalledElsewhere(part));
             }
         }
     }
@@ -258,9 +261,9 @@ impl Escrow {
 }
 
 /// Returns the try's number.
-fn note_sent(InHand { number, attempt, .. }: &mut InHand, part: usize) -> u64 {
-    attempt.progress[part].is_sent = true;
-    attempt.progress[part].memo.clear();
+fn note_sent(InHand { number, attempt }: &mut InHand, part: usize) -> u64 {
+    attempt.apply(Event::Sent(part));
+    attempt.parcels[part].memo.clear();
     attempt.sealed.clear();
     *number
 }

@@ -1,15 +1,12 @@
-//! Freeing a deal's holds [beside](super::beside) the escrow. Their money may be spent at once, so another kernel must have the
+//! Freeing a deal's holds beside the escrow. Their money may be spent at once, so another kernel must have the
 //! end first, or a restore would bring the deal back. If none of the deal's own ledgers answers, the directory is given it.
 
 use std::time::Duration;
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Act, Courier, Escrow, Task, attempt::Try, round::Round};
-use crate::{
-    party::{Party, Role, recorded},
-    wire::End,
-};
+use super::{Act, Courier, Escrow, Task, attempt::Event, round::Round};
+use crate::party::{Party, Role, recorded};
 
 /// How long the deal's own ledgers have. The log is never pruned, so it gets no end that they confirm in time.
 const GRACE: Duration = Duration::from_millis(500);
@@ -22,21 +19,13 @@ pub(super) struct Release {
     logged_in: u64,
 }
 
-impl Try {
-    fn awaits_release(&self) -> bool {
-        self.may_be_revived()
-            && self.end.is_some_and(|end| end != End::Committed)
-            && self.progress.iter().any(|it| it.duties.ends_last)
-    }
-}
-
 impl Release {
     /// Returns what is left to do.
     pub async fn step(self, this: Ref<Escrow>) -> Option<Self> {
         sleep(GRACE).await;
         let logged_in = this.read(|escrow| {
             let ends = Vec::from_iter(
-                self.waiting(escrow).iter().filter_map(|it| Some((it.number, it.attempt.end?))),
+                self.waiting(escrow).iter().filter_map(|it| Some((it.number, it.attempt.end()?))),
             );
             ends.first()?;
             if self.logged_in != incarnation() {
@@ -49,7 +38,7 @@ impl Release {
         }
         this.update(|escrow| {
             let mut round = self.waiting(escrow);
-            round.iter_mut().for_each(|it| it.attempt.let_all_end());
+            round.iter_mut().for_each(|it| _ = it.attempt.apply(Event::Released));
             escrow.gather(this, &round);
             escrow.put_down(&mut round);
         });
@@ -71,7 +60,7 @@ impl Escrow {
             if self.party().read(Party::is_enrolled) {
                 numbers.push(it.number);
             } else {
-                it.attempt.let_all_end();
+                it.attempt.apply(Event::Released);
                 self.enqueue(self.this(), it.number);
             }
         }

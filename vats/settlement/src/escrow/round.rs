@@ -4,15 +4,13 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Courier, Escrow, Outcome, Status, Task,
-    attempt::{Terms, Try},
+    attempt::{Event, Head, Terms, Try},
 };
 use crate::wire::End;
 
 pub(super) struct InHand {
     pub number: u64,
     pub attempt: Try,
-    /// A ledger at another kernel has just confirmed its end.
-    pub is_confirmed: bool,
 }
 
 /// In order of number.
@@ -43,7 +41,7 @@ impl Escrow {
         if attempt.is_finished() {
             return None;
         }
-        Some(InHand { number, attempt, is_confirmed: false })
+        Some(InHand { number, attempt })
     }
 
     /// For terms that have been stored.
@@ -63,13 +61,13 @@ impl Escrow {
         self.numbers.insert(&attempt.key(self.counts.salt), &number);
         self.note_open(number);
         self.counts.admitted += u64::from(attempt.has_mark());
-        InHand { number, attempt, is_confirmed: false }
+        InHand { number, attempt }
     }
 
     pub(super) fn advance(&self, round: &mut Round) {
         let now = Moment::now();
         for it in round {
-            let moment = (it.attempt.end.is_none() && self.may_decide(it.number)).then_some(now);
+            let moment = (it.attempt.end().is_none() && self.may_decide(it.number)).then_some(now);
             it.attempt.timing(now, |attempt| attempt.advance(moment));
         }
     }
@@ -95,24 +93,22 @@ impl Escrow {
     /// Lists the outcomes that are new.
     pub(super) fn announce(&mut self, round: &mut Round) {
         let mut listed = Vec::new();
-        for InHand { number, attempt, is_confirmed } in round {
-            if attempt.outcome == Outcome::Pending && attempt.end.is_some() {
-                attempt.outcome = attempt.proven_outcome(*is_confirmed);
-                if attempt.outcome != Outcome::Pending && self.feed.is_another_second() {
-                    self.retention.read_clocks(&mut self.clocks);
-                }
-                if attempt.outcome != Outcome::Pending && attempt.end != Some(End::Committed) {
-                    if self.has_twin(*number, attempt) {
-                        self.exported.insert(&(now(), *number), &());
-                        continue;
-                    }
-                    self.list_once(*number, attempt, &listed);
-                }
-                if attempt.outcome != Outcome::Pending {
-                    listed.extend((attempt.end != Some(End::Committed)).then_some(*number));
-                    self.feed.append(&mut self.outcomes, |at| (*number, at));
-                }
+        for InHand { number, attempt } in round {
+            let Some(outcome) = attempt.proven_outcome() else { continue };
+            if self.feed.is_another_second() {
+                self.retention.read_clocks(&mut self.clocks);
             }
+            let has_paid = attempt.end() == Some(End::Committed);
+            if !has_paid && self.has_twin(*number, attempt, outcome.into()) {
+                self.exported.insert(&(now(), *number), &());
+            } else if has_paid || self.claim_outcome(*number, attempt, &listed) {
+                listed.extend((!has_paid).then_some(*number));
+                self.feed.append(&mut self.outcomes, |at| (*number, at));
+            } else {
+                attempt.apply(Event::Superseded);
+                continue;
+            }
+            attempt.apply(Event::Listed);
         }
     }
 
@@ -121,10 +117,10 @@ impl Escrow {
         self.epoch.changes += u64::from(self.epoch.history == incarnation());
         self.begin_release(round);
         let mut finished = Vec::new();
-        for InHand { number, attempt, .. } in round {
-            let has_outcome = attempt.outcome != Outcome::Pending;
+        for InHand { number, attempt } in round {
+            let has_outcome = attempt.outcome() != Outcome::Pending;
             if let Some(answer) = (attempt.has_reply || !has_outcome).then(|| attempt.answer()).flatten() {
-                attempt.is_refused = answer.is_err();
+                attempt.apply(Event::Answered { is_refusal: answer.is_err() });
                 let key = || attempt.key(self.counts.salt);
                 if attempt.is_refused && self.numbers.get(&key()) == Some(*number) {
                     self.numbers.remove(&key());
@@ -137,7 +133,8 @@ impl Escrow {
             }
             if attempt.has_reply && attempt.makes_way() {
                 self.try_firmly(*number, attempt);
-                (attempt.has_reply, attempt.is_refused) = (false, true);
+                attempt.has_reply = false;
+                attempt.apply(Event::Answered { is_refusal: true });
             }
             if attempt.needs_search() {
                 self.enqueue(self.this(), *number);
@@ -161,20 +158,20 @@ impl Escrow {
     /// Begins the try that takes a deferred one's place, with its ID, its client and its condition.
     #[cold]
     fn try_firmly(&mut self, first: u64, deferred: &Try) {
-        let Try { when, due, may_wait, is_item, is_early, .. } = *deferred;
-        let mut fresh = Try::new(deferred.id.clone(), self.located(deferred.terms.clone()), deferred.begun);
-        fresh.note = deferred.note.clone();
+        let Head { due, is_item, is_early, .. } = *deferred.life;
+        let head = Head { due, is_item, is_early, is_firm: true, ..deferred.terms.head(deferred.begun()) };
+        let fresh = Try::new(deferred.id.clone(), self.located(deferred.terms.clone()), head);
+        let (when, may_wait, note) = (deferred.when, deferred.may_wait, deferred.note.clone());
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
-        let mut round =
-            vec![self.enter(number, Try { when, due, may_wait, is_early, is_firm: true, is_item, ..fresh })];
+        let mut round = vec![self.enter(number, Try { when, may_wait, note, ..fresh })];
         let answer = self.promise_answer(number, &mut round[0].attempt);
         self.replies.remove(&first).inspect(|reply| _ = reply.follow(answer));
         self.gather(this, &round);
         self.put_down(&mut round);
         match self.conditions.get(&first) {
-            _ if deferred.reason.as_ref().is_some_and(|it| it.code == crate::Cause::ByOperator) => {
-                _ = self.revise(this, number, Try::cancel)
+            _ if deferred.was_cancelled() => {
+                _ = self.revise(this, number, |attempt| attempt.apply(Event::Cancel))
             }
             _ if due.is_some() => {}
             Some(when) => Courier::spawn(this, Task::Watch(number, answer, when, deferred.id.to_string())),

@@ -12,13 +12,12 @@
 use std::ops::Range;
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::escrow::{Abort, Attempt, Outcome, Part, Stage, State};
 
-use super::{
-    Outcome,
-    attempt::{Progress, Stage, Try},
-    beside::Duties,
-};
+use super::attempt::{Head, Parcel, Try};
 use crate::{
+    Cause,
+    cause::Reason,
     id::Id,
     packing::{Fixed, append, pack, unpack},
     wire::End,
@@ -28,21 +27,9 @@ use crate::{
 pub(super) const ENDS: [Option<End>; 4] =
     [None, Some(End::Committed), Some(End::Refunded), Some(End::Dropped)];
 const OUTCOMES: [Outcome; 3] = [Outcome::Pending, Outcome::Committed, Outcome::Refunded];
-const STAGES: [Stage; 8] = [
-    Stage::Asked,
-    Stage::Held,
-    Stage::Absent,
-    Stage::Unknown,
-    Stage::Recalled,
-    Stage::Done,
-    Stage::Unmarked,
-    Stage::Revived,
-];
 
-const _: () =
-    assert!(End::Dropped as usize == 2 && Outcome::Refunded as usize == 2 && Stage::Done as usize == 5);
+const _: () = assert!(End::Dropped as usize == 2 && Outcome::Refunded as usize == 2);
 
-const SENT: u8 = 8;
 const FINISHED: u8 = 16;
 const UUID: u8 = 32;
 const DUE: u8 = 64;
@@ -93,8 +80,8 @@ impl<'a> Reader<'a> {
         self.row[self.range()].to_vec().into()
     }
 
-    fn moment(&mut self) -> Moment {
-        Moment(u64::from_le_bytes(self.array()))
+    fn moment(&mut self) -> u64 {
+        u64::from_le_bytes(self.array())
     }
 
     fn rest(self) -> &'a [u8] {
@@ -105,15 +92,19 @@ impl<'a> Reader<'a> {
 impl Try {
     /// The name of the link to a part's ledger.
     pub fn ledger(&self, part: usize) -> &str {
-        match &self.row[self.progress[part].name.clone()] {
-            [] => &self.terms.parts[part].ledger,
-            name => str::from_utf8(name).expect("it was text"),
+        str::from_utf8(self.ledger_bytes(part)).expect("it was text")
+    }
+
+    pub fn ledger_bytes(&self, part: usize) -> &[u8] {
+        match &self.row[self.parcels[part].name.clone()] {
+            [] => self.terms.parts[part].ledger.as_bytes(),
+            name => name,
         }
     }
 
     /// Whether it has an end that its row lacked.
     pub fn has_just_ended(&self) -> bool {
-        self.end.is_some() && self.row.get(1).is_some_and(|state| state & 3 == 0)
+        self.end().is_some() && self.row.get(1).is_some_and(|state| state & 3 == 0)
     }
 
     pub fn to_row(&self) -> Bytes {
@@ -129,8 +120,8 @@ impl Try {
         ];
         let flags = flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag));
         let (is_finished, bit) = (self.is_finished(), |flag: bool, bit: u8| if flag { bit } else { 0 });
-        let state = self.end.map_or(0, |end| end as u8 + 1)
-            | (self.outcome as u8) << 2
+        let state = self.end().map_or(0, |end| end as u8 + 1)
+            | (self.life.outcome() as u8) << 2
             | bit(is_finished, FINISHED)
             | bit(matches!(self.id, Id::Uuid(_)), UUID)
             | bit(self.due.is_some(), DUE)
@@ -140,14 +131,14 @@ impl Try {
         put_bytes(&mut row, self.id.as_bytes());
         put_bytes(&mut row, self.terms.packed());
         put_count(&mut row, self.leg_count as usize);
-        put_count(&mut row, self.progress.len());
+        put_count(&mut row, self.parts().len());
         if !is_finished {
-            row.extend_from_slice(&self.begun.0.to_le_bytes());
-            row.extend_from_slice(&self.due.unwrap_or_default().0.to_le_bytes());
-            for (part, it) in self.progress.iter().enumerate() {
-                row.push(it.stage as u8 | bit(it.is_sent, SENT) | it.duties.to_bits());
-                put_bytes(&mut row, self.ledger(part).as_bytes());
-                put_bytes(&mut row, &it.memo);
+            row.extend_from_slice(&self.begun.to_le_bytes());
+            row.extend_from_slice(&self.due.unwrap_or_default().to_le_bytes());
+            for (part, it) in self.parts().iter().enumerate() {
+                row.push(it.to_byte());
+                put_bytes(&mut row, self.ledger_bytes(part));
+                put_bytes(&mut row, &self.parcels[part].memo);
             }
             put_bytes(&mut row, &self.note);
             put_bytes(&mut row, &self.sealed);
@@ -155,13 +146,9 @@ impl Try {
         if let Some(witnessed) = &self.witnessed {
             put_bytes(&mut row, &pack(witnessed));
         }
-        if self.when.is_some()
-            || self.reason.is_some()
-            || self.bar.is_some()
-            || !self.timeline.is_empty()
-            || !self.applied.is_empty()
-        {
-            append(&mut row, &(self.when, &self.reason, &self.bar, &self.timeline, &self.applied));
+        let (reason, bar) = (self.reason(), self.bar());
+        if self.when.is_some() || reason.is_some() || !self.timeline.is_empty() || !self.applied.is_empty() {
+            append(&mut row, &(self.when, reason, bar, &self.timeline, &self.applied));
         }
         row.into()
     }
@@ -176,23 +163,18 @@ impl Try {
             Ok(uuid) if state & UUID != 0 => Id::Uuid(uuid),
             _ => Id::Text(str::from_utf8(id).expect("it was text").to_owned()),
         };
-        let (terms, leg_count, parts) = (Fixed::of_packed(from.bytes()), from.count() as u32, from.count());
+        let (terms, leg_count, count) = (Fixed::of_packed(from.bytes()), from.count() as u32, from.count());
         let (mut begun, mut due, mut note, mut sealed) = Default::default();
-        let mut progress = Vec::with_capacity(parts);
+        let (mut parts, mut parcels) = (Vec::with_capacity(count), Vec::with_capacity(count));
         if state & FINISHED != 0 {
-            progress.resize_with(parts, || Progress { stage: Stage::Done, ..Progress::default() });
+            parts.resize(count, Part { stage: Stage::Done, ..Part::default() });
+            parcels.resize(count, Parcel::default());
         } else {
             (begun, due) = (from.moment(), Some(from.moment()).filter(|_| state & DUE != 0));
-            for _ in 0..parts {
+            for _ in 0..count {
                 let [byte] = from.array();
-                let (stage, is_sent) = (STAGES[usize::from(byte % SENT)], byte & SENT != 0);
-                progress.push(Progress {
-                    stage,
-                    is_sent,
-                    duties: Duties::from_bits(byte),
-                    name: from.range(),
-                    memo: from.bytes(),
-                });
+                parts.push(Part::from_byte(byte));
+                parcels.push(Parcel { name: from.range(), memo: from.bytes() });
             }
             (note, sealed) = (from.bytes(), from.bytes());
         }
@@ -202,33 +184,31 @@ impl Try {
             rare => postcard::take_from_bytes(rare).expect("this vat packed it"),
         };
         let applied = if rest.is_empty() { Vec::new() } else { unpack(rest) };
-        let (end, outcome) = (ENDS[usize::from(state & 3)], OUTCOMES[usize::from(state >> 2 & 3)]);
+        let (is_item, outcome) = (state & ITEM != 0, OUTCOMES[usize::from(state >> 2 & 3)]);
+        let state = match ENDS[usize::from(state & 3)] {
+            None => State::Preparing,
+            Some(End::Committed) => State::Committing { is_proven: outcome == Outcome::Committed },
+            Some(end) => {
+                let reason =
+                    Option::unwrap_or_else(reason, || Reason::new(Cause::UnderWay, "it was dropped").into());
+                State::Aborting(Abort { is_refund: end == End::Refunded, reason, bar, outcome })
+            }
+        };
+        let head = Head { state, begun, due, has_when, is_early, is_firm, is_item, is_refused, witnessed };
         Self {
             id,
-            terms,
+            life: Attempt::resume(terms, head, parts),
             leg_count,
-            is_early,
-            has_when,
-            progress,
+            id_per_payer,
+            parcels,
             note,
             sealed,
-            when,
-            begun,
-            due,
-            end,
-            reason,
-            bar,
             timeline,
             applied,
-            outcome,
-            has_reply,
-            is_refused,
-            is_firm,
-            may_wait,
-            id_per_payer,
-            is_item: state & ITEM != 0,
-            witnessed,
             row,
+            when,
+            has_reply,
+            may_wait,
         }
     }
 }

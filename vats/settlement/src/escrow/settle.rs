@@ -4,7 +4,7 @@ use vatkeep_sdk::{Eventual, prelude::*};
 
 use super::{
     Desk, Escrow, Settlement, Status, WaitUntil,
-    attempt::{Terms, Try},
+    attempt::{Head, Terms, Try},
     flight::{Aloft, Flight},
     known::Known,
     links::{Flow, Link},
@@ -169,14 +169,13 @@ impl Escrow {
                 when_from: settlement.when_from.clone(),
                 id_per_payer: settlement.id_per_payer,
             },
-            Moment::now(),
+            Head { is_early, ..Head::new(Moment::now().0, timeout_ms, has_when) },
         );
-        memos.into_iter().for_each(|(part, memo)| attempt.progress[part].memo.extend_from_slice(memo));
-        (attempt.may_wait, attempt.is_early) = (settlement.may_wait, is_early);
+        memos.into_iter().for_each(|(part, memo)| attempt.parcels[part].memo.extend_from_slice(memo));
+        attempt.may_wait = settlement.may_wait;
         attempt.note =
             note.clone().filter(|_| locked_deal_name(&settlement.id).is_none()).unwrap_or_default();
         attempt.when = when.map(fingerprint);
-        attempt.due = (!has_when).then(|| Moment(attempt.begun.0.saturating_add(timeout_ms)));
         Ok((attempt, links))
     }
 }

@@ -113,11 +113,11 @@ impl Escrow {
         }
         let number = self.numbers.get(&Id::of(id).key_of(payer, self.counts.salt));
         let Some(number) = number.filter(|number| *number <= self.epoch.after) else { return false };
-        let Some(attempt) = self.attempt(number).filter(|it| it.outcome == Outcome::Pending) else {
+        let Some(attempt) = self.attempt(number).filter(|it| it.outcome() == Outcome::Pending) else {
             return false;
         };
         let has_earlier_end =
-            attempt.end.is_some() && self.found_undecided.get(&number) != Some(incarnation());
+            attempt.end().is_some() && self.found_undecided.get(&number) != Some(incarnation());
         has_earlier_end || !self.may_decide(number)
     }
 

@@ -5,32 +5,11 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{
-    Courier, Escrow, Task,
-    attempt::{Stage, Try},
-    gather::Load,
-};
-use crate::{Cause, cause::Reason, wire::End};
+use super::{Courier, Escrow, Task, attempt::Event, gather::Load, round::InHand};
+use crate::{Cause, cause::Reason};
 
 /// How long a payer's ledger may take to vote, and the least time between two sweeps.
 const GRACE: Duration = Duration::from_secs(5);
-
-impl Try {
-    /// The paying ledger that has yet to vote, if the try has long had a hold at `crowded`.
-    fn silent_payer(&self, crowded: &str) -> Option<&str> {
-        let at = |stage: Stage| {
-            self.terms
-                .parts
-                .iter()
-                .zip(&self.progress)
-                .filter(move |(_, it)| it.stage == stage)
-                .map(|(part, _)| part)
-        };
-        let is_waiting = self.end.is_none() && Moment::now() > self.begun + GRACE;
-        (is_waiting && at(Stage::Held).any(|part| part.ledger == crowded))
-            .then(|| at(Stage::Asked).find(|part| part.pays()).map(|part| part.ledger.as_str()))?
-    }
-}
 
 impl Escrow {
     #[cold]
@@ -46,12 +25,14 @@ impl Escrow {
         if let Some(rest) = self.open_tries(from).find(|number| !load.add(self.in_hand(*number))) {
             Courier::spawn(this, Task::Sweep(crowded.to_owned(), rest));
         }
-        for it in load.round {
-            if let Some(payer) = it.attempt.silent_payer(crowded).filter(|_| self.may_decide(it.number)) {
+        for InHand { number, attempt } in load.round {
+            let payer = attempt.silent_payer(|part| attempt.ledger(part) == crowded);
+            let has_waited = Moment::now() > attempt.begun() + GRACE;
+            if let Some(payer) = payer.filter(|_| has_waited && self.may_decide(number)) {
+                let payer = attempt.ledger(payer);
                 let why = format!("`{payer}` had not answered, and others needed the room at `{crowded}`");
-                self.revise(this, it.number, |attempt| {
-                    attempt.abort(End::Dropped, Reason::new(Cause::LedgerUnavailable, why))
-                });
+                let reason = Reason::new(Cause::LedgerUnavailable, why);
+                self.revise(this, number, |attempt| attempt.apply(Event::Drop(reason.into())));
             }
         }
     }

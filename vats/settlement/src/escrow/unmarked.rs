@@ -1,4 +1,4 @@
-//! A deal that version 0.6 began with a ledger [beside](super::beside) the escrow. No number is free for its mark, so the
+//! A deal that version 0.6 began with a ledger beside the escrow. No number is free for its mark, so the
 //! directory is given its terms once it is funded. A restored escrow knows from that that the lost holds had been made.
 
 use vatkeep_sdk::prelude::*;
@@ -18,7 +18,7 @@ impl Escrow {
             .open_tries(from)
             .take_while(|number| *number <= self.witnesses.last_of_0_6)
             .find(|number| !load.add(self.in_hand(*number)));
-        for it in load.round.iter().filter(|it| it.attempt.has_when && it.attempt.end.is_none()) {
+        for it in load.round.iter().filter(|it| it.attempt.has_when && it.attempt.end().is_none()) {
             if it.attempt.terms.parts.iter().any(|part| !self.link(&part.ledger).is_remote) {
                 self.unmarked.insert(&it.number, &it.attempt.is_funded());
                 match it.attempt.is_funded() {
@@ -36,7 +36,7 @@ impl Escrow {
 pub(super) async fn say_funded(this: Ref<Escrow>, number: u64, logged_in: u64) -> Option<u64> {
     pause(4).await;
     let logged_in = this.read(|escrow| {
-        let attempt = escrow.attempt(number).filter(|it| it.end.is_none())?;
+        let attempt = escrow.attempt(number).filter(|it| it.end().is_none())?;
         if logged_in == incarnation() || !attempt.is_funded() || !escrow.is_sure() {
             return Some(logged_in);
         }

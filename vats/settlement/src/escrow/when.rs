@@ -7,8 +7,8 @@ use vatkeep_sdk::{
     serde::{Deserialize, Deserializer, de},
 };
 
-use super::{Escrow, Status};
-use crate::{Cause, cause::Reason, wire::End};
+use super::{Escrow, Status, attempt::Event};
+use crate::{Cause, cause::Reason};
 
 /// A value that is never looked at, since a client could make it too long to read in a crank. A promise of it that
 /// is fulfilled gives an error with no code.
@@ -64,21 +64,16 @@ impl Escrow {
             return None;
         }
         let due = self.revise(this, number, |attempt| {
-            match verdict {
-                Ok(()) => {
-                    _ = attempt
-                        .due
-                        .get_or_insert(Moment::now() + Duration::from_millis(attempt.terms.timeout_ms))
-                }
+            attempt.apply(match verdict {
+                Ok(()) => Event::Fulfilled(Moment::now().0),
                 Err(error) => {
-                    attempt.abort(
-                        End::Refunded,
-                        Reason::new(Cause::ConditionFailed, format!("the condition failed: {error}")),
-                    );
+                    let reason =
+                        Reason::new(Cause::ConditionFailed, format!("the condition failed: {error}"));
+                    Event::Refund(reason.into())
                 }
-            }
+            });
             attempt.advance(Some(Moment::now()));
-            attempt.due.filter(|_| attempt.end.is_none())
+            attempt.deadline()
         });
         due.flatten()
     }

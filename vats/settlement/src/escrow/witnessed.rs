@@ -1,93 +1,34 @@
-//! A try whose ledgers are all [beside](super::beside) its escrow, so that one lost disk would take every trace of it.
+//! What ledgers at other kernels are given, so that one lost disk cannot take a try together with its escrow.
 //!
-//! Any connected ledger at another kernel may be its *witness*, which is given a *fact* before that is said or applied: the
-//! try's end, or that it is a funded deal. Like a mark, a fact has the form of a refund with no debit. Its ID and terms are
-//! sealed, and only its tag tells which fact it is.
+//! A deal's *mark* has the form of a refund with no debit, under the number after its deal's, so ledgers store, report and
+//! prune it like any other. So has a witness's *fact*. Its ID and terms are sealed, and only its tag tells which fact it is.
 
-use serde::{Deserialize, Serialize};
+pub(super) use vatkeep_settlement_core::escrow::Fact;
 
-use super::{
-    attempt::{Stage, Try},
-    seal::Secret,
-};
+use super::{attempt::Try, seal::Secret};
 use crate::{
     id::Id,
     resync::Booked,
-    wire::{End, Share},
+    wire::{End, Move, Share},
 };
-
-/// A try's end, or none for a deal that is funded.
-pub(super) type Fact = Option<End>;
 
 /// In place of a ledger's name, for a fact that the directory keeps.
 pub(super) const IN_LOG: &str = "";
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Witnessed {
-    /// The latest fact that a witness has, and that ledger.
-    pub kept: Option<(Fact, String)>,
-    /// A [search](super::witnesses) is under way.
-    pub is_sought: bool,
-    /// It is a deal that has the next number too, for the fact that it is funded.
-    pub has_mark: bool,
-    /// A witness may have that fact, and so needs any end.
-    pub may_be_marked: bool,
-}
-
 impl Try {
-    pub fn is_inside(&self) -> bool {
-        self.terms.parts.iter().all(|it| it.is_beside)
-    }
-
-    /// What no witness has yet.
-    #[inline(always)]
-    pub fn unwitnessed(&self) -> Option<Fact> {
-        self.fact_for(self.witnessed.as_deref()?)
-    }
-
-    fn fact_for(&self, witnessed: &Witnessed) -> Option<Fact> {
-        let matters = match self.end {
-            None => witnessed.has_mark && self.due.is_none() && self.all(Stage::Held),
-            Some(End::Committed) => true,
-            Some(_) if self.may_be_revived() => true,
-            Some(End::Refunded) if self.bar.is_none() => self.has_kept_refund(),
-            Some(_) => witnessed.may_be_marked,
-        };
-        (matters && witnessed.kept.as_ref().is_none_or(|(fact, _)| *fact != self.end)).then_some(self.end)
-    }
-
-    pub fn needs_search(&self) -> bool {
-        self.witnessed.as_ref().is_some_and(|it| !it.is_sought) && self.unwitnessed().is_some()
-    }
-
-    pub fn note_witness(&mut self, fact: Fact, ledger: &str) {
-        let witnessed = self.witnessed.get_or_insert_default();
-        if fact.is_none() {
-            (witnessed.has_mark, witnessed.may_be_marked) = (true, true);
-        }
-        if fact == self.end {
-            witnessed.kept = Some((fact, ledger.to_owned()));
-        }
-    }
-
-    /// Whether a witness has its end, or if it has none, that it is funded.
-    pub fn is_witnessed(&self) -> bool {
-        self.witnessed.as_ref().and_then(|it| it.kept.as_ref()).is_some_and(|(fact, _)| *fact == self.end)
-    }
-
     pub fn witness(&self) -> Option<&str> {
-        Some(self.witnessed.as_ref()?.kept.as_ref()?.1.as_str()).filter(|it| *it != IN_LOG)
+        Some(self.kept_fact()?.1.as_str()).filter(|it| *it != IN_LOG)
+    }
+
+    pub fn mark(&self) -> Share {
+        let (leg_count, named, payer, payee, reference, sealed) = Default::default();
+        let moves = vec![Move { leg: 0, account: 0, amount: 0 }];
+        Share { id: self.id.clone(), moves, leg_count, named, payer, payee, reference, sealed }
     }
 
     /// Its ID and its terms. The log has a seal of its own.
     pub fn for_log(&self) -> vatkeep_sdk::prelude::Bytes {
         crate::packing::pack(&(self.id.to_string(), &*self.terms))
-    }
-
-    /// After a restore, whether any ledger at all may have a fact that changes it.
-    pub fn awaits_every_report(&self) -> bool {
-        self.witnessed.is_some()
-            && (!self.is_witnessed() || self.has_when && self.end != Some(End::Committed))
     }
 
     /// The number, the tag and the share under which a witness keeps a fact.
@@ -100,7 +41,7 @@ impl Try {
 
     /// What a restored ledger is given back, if it was the witness.
     pub fn booked_fact(&self, number: u64, ledger: &str, secret: &Secret) -> Option<Booked> {
-        let (fact, _) = self.witnessed.as_ref()?.kept.as_ref().filter(|(_, witness)| witness == ledger)?;
+        let (fact, _) = self.kept_fact().filter(|(_, witness)| witness == ledger)?;
         let (number, tag, share) = self.testimony(number, *fact, secret);
         Some(Booked::Try { number, share, timeout_ms: None, end: Some((End::Refunded, tag)) })
     }

@@ -7,14 +7,14 @@
 //! may lack such tries.
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::escrow::Duties;
 
 use super::{
     Act, Courier, Escrow, Task,
-    attempt::Try,
-    beside::Duties,
+    attempt::{Event, Life, Try},
     links::{Flow, Link},
     round::{Round, find},
-    witnessed::{Fact, IN_LOG, Witnessed},
+    witnessed::{Fact, IN_LOG},
 };
 use crate::{
     Cause, PATIENCE,
@@ -162,32 +162,35 @@ impl Escrow {
         if !self.can_be_witnessed() {
             return self.waive_witnesses(true);
         }
-        attempt.witnessed = Some(Witnessed { has_mark, ..Witnessed::default() }.into());
+        attempt.apply(Event::NeedsWitness { has_mark });
     }
 
     /// Version 0.6 gave a try neither a witness nor a keeper. Its deals stay [unmarked](super::unmarked).
     #[cold]
     pub(super) fn with_duties(&self, row: Bytes) -> Bytes {
-        let mut attempt = Try::from_row(row);
-        if attempt.end.is_some() || attempt.progress.iter().any(|it| it.duties.keeps_refund) {
+        let attempt = Try::from_row(row);
+        if attempt.end().is_some() || attempt.parts().iter().any(|it| it.duties.keeps_refund) {
             return attempt.row;
         }
         let terms = self.located(attempt.terms.clone());
-        for (it, first) in attempt.progress.iter_mut().zip(terms.first_progress()) {
+        let head = terms.head(attempt.begun());
+        let fresh = Try::new(attempt.id.clone(), terms, head);
+        let (terms, mut head, mut parts) = attempt.life.into_stored();
+        for (it, first) in parts.iter_mut().zip(fresh.parts()) {
             it.duties = Duties { keeps_mark: false, may_disagree: false, ..first.duties };
         }
-        if terms.parts.iter().all(|it| it.is_beside) && self.party().read(Party::is_enrolled) {
-            attempt.witnessed.get_or_insert_default();
+        if fresh.is_inside() && self.party().read(Party::is_enrolled) {
+            head.witnessed.get_or_insert_default();
         }
-        attempt.to_row()
+        Try { life: Life::resume(terms, head, parts), ..attempt }.to_row()
     }
 
     /// Whether it is an open deal inside, which began with no witness.
     pub(super) fn lacks_witness(&self, attempt: &Try) -> bool {
         attempt.has_when
-            && attempt.end.is_none()
+            && attempt.end().is_none()
             && attempt.witnessed.is_none()
-            && (0..attempt.progress.len()).all(|part| !self.link(attempt.ledger(part)).is_remote)
+            && (0..attempt.parts().len()).all(|part| !self.link(attempt.ledger(part)).is_remote)
     }
 
     /// Only for tries that have come through the queue. A restored ledger asks for no try before its last, so a fact must
@@ -195,10 +198,8 @@ impl Escrow {
     pub(super) fn begin_search(&mut self, this: Ref<Self>, round: &mut Round) {
         let mut facts = Vec::new();
         for it in round.iter_mut().filter(|it| it.attempt.needs_search() && self.may_decide(it.number)) {
-            let witnessed = it.attempt.witnessed.get_or_insert_default();
-            witnessed.is_sought = true;
-            witnessed.may_be_marked |= it.attempt.end.is_none();
-            facts.push((it.number, it.attempt.end));
+            it.attempt.apply(Event::Sought);
+            facts.push((it.number, it.attempt.end()));
         }
         if !facts.is_empty() {
             let (history, begun) = (incarnation(), Moment::now());
@@ -318,11 +319,7 @@ impl Escrow {
         let mut round = self.take_up(facts.iter().map(|(number, _)| *number).collect());
         for (number, fact) in facts {
             let Some(it) = find(&mut round, number) else { continue };
-            it.attempt.witnessed.get_or_insert_default().is_sought = false;
-            match witness {
-                Some(ledger) => it.attempt.note_witness(fact, ledger),
-                None => it.attempt.witnessed = None,
-            }
+            it.attempt.apply(Event::Found(fact, witness.map(str::to_owned)));
         }
         self.gather(this, &round);
         self.put_down(&mut round);

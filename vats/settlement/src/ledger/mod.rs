@@ -39,6 +39,7 @@ pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use members::Acceptance;
 use overdue::Group;
 use recovery::Act;
+pub(crate) use recovery::IS_CLOSED;
 pub use recovery::{LedgerAgent, LedgerAgentCalls};
 use screening::Unscreened;
 pub use screening::{Proposal, ProposedLeg, SCREEN_GRANT, Screening, Verdict};

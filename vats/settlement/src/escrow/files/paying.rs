@@ -13,7 +13,7 @@ use crate::{
     Cause, Escrow, Label, Leg, Outcome, Refusal, Side, Status, Teller,
     cause::Reason,
     escrow::{
-        attempt::{Terms, Try},
+        attempt::{Head, Terms, Try},
         book::{Found, sorted},
         courier::{Courier, Task},
         links::Flow,
@@ -211,7 +211,7 @@ impl Escrow {
             }
         }
         let promise = |(item, place): (u32, usize)| {
-            let InHand { number, attempt, .. } = &mut round[place];
+            let InHand { number, attempt } = &mut round[place];
             (item, self.promise_answer(*number, attempt))
         };
         let answers = lasts.into_values().map(promise).collect();
@@ -244,14 +244,14 @@ impl Escrow {
                 (None, Some(number)) => match self.attempt(number).map(|it| (it.answer(), it)) {
                     // A ledger that is away may not apply it for days.
                     Some((None, attempt))
-                        if attempt.outcome != Outcome::Pending
-                            && Moment::now() > attempt.begun + 3 * PAUSE =>
+                        if attempt.outcome() != Outcome::Pending
+                            && Moment::now() > attempt.begun() + 3 * PAUSE =>
                     {
                         Some(Ok(attempt.status()))
                     }
                     Some((None, attempt)) => {
                         let answer = promised.unwrap_or_else(|| {
-                            let mut round = vec![InHand { number, attempt, is_confirmed: false }];
+                            let mut round = vec![InHand { number, attempt }];
                             let answer = self.promise_answer(number, &mut round[0].attempt);
                             self.put_down(&mut round);
                             answer
@@ -351,9 +351,10 @@ impl Escrow {
             when_from: None,
             id_per_payer,
         };
-        let attempt = Try::new(id, terms, Moment::now());
+        let head = Head { is_item: true, ..terms.head(Moment::now()) };
+        let attempt = Try::new(id, terms, head);
         self.check_witness(&attempt).map_err(Err)?;
-        Ok(Try { due: Some(Moment(Moment::now().0.saturating_add(timeout_ms))), is_item: true, ..attempt })
+        Ok(attempt)
     }
 
     pub(in crate::escrow) fn note_file_done(&mut self, id: &str) {

@@ -2,11 +2,12 @@
 //! in each *span* of numbers, so few payments write to it, and a quiet ledger's book passes over most of a busy hub's tries.
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::escrow::Booking;
 
 use crate::{
     escrow::{
         Escrow,
-        attempt::{Stage, Try},
+        attempt::{Event, Try},
         links::Link,
     },
     packing::pack,
@@ -43,16 +44,6 @@ impl Try {
     pub(super) fn weight(&self) -> usize {
         crate::resync::weight(self.leg_count as usize, self.row.len())
     }
-
-    /// Whether the part's ledger is known to have held it, or used up its keys, and is not to free them.
-    fn is_booked(&self, part: usize) -> bool {
-        match (self.end, self.progress[part].stage) {
-            (Some(End::Committed), _)
-            | (None | Some(End::Refunded), Stage::Held | Stage::Unmarked | Stage::Revived) => true,
-            (Some(End::Refunded), Stage::Done) => self.bar.is_none(),
-            _ => false,
-        }
-    }
 }
 
 impl Escrow {
@@ -61,7 +52,7 @@ impl Escrow {
         let is_beside = |ledger: &str| self.find_link(ledger).is_some_and(|link| !link.is_remote);
         let date = |entry: &Booked| match *entry {
             Booked::End { number, .. } | Booked::Try { number, end: Some(_), .. } => {
-                let attempt = self.attempt(number).filter(|it| it.end == Some(End::Committed))?;
+                let attempt = self.attempt(number).filter(|it| it.end() == Some(End::Committed))?;
                 let by_its_clock = |at: Time| Time(at.0.saturating_add_signed(lead));
                 let applied = match attempt.part_at(ledger) {
                     Some(part) => attempt.applied_at(part),
@@ -153,7 +144,8 @@ impl Escrow {
             self.forgotten.insert(witness, &number);
         }
         for (place, part) in attempt.terms.parts.iter().enumerate() {
-            let matters = attempt.is_booked(place) && (attempt.end == Some(End::Committed) || part.pays());
+            let is_booked = matches!(attempt.booking(place), Booking::Try { .. });
+            let matters = is_booked && (attempt.end() == Some(End::Committed) || part.pays());
             if matters && self.forgotten.get(&part.ledger) < Some(number) {
                 self.forgotten.insert(&part.ledger, &number);
             }
@@ -178,7 +170,7 @@ impl Escrow {
                 "{TOO_OLD}"
             );
             (scanned, last) = (scanned + attempt.as_ref().map_or(0, Try::weight), number);
-            let end = attempt.map_or(is_whole.then_some(End::Dropped), |attempt| attempt.end);
+            let end = attempt.map_or(is_whole.then_some(End::Dropped), |attempt| attempt.end());
             ends.extend(end.map(|end| (number, end)));
             if scanned >= SCANNED_LEGS {
                 break;
@@ -223,20 +215,20 @@ impl Escrow {
         let (mut tries, mut span) = (self.tries.iter_after(Some(&place.after)), 0);
         while let Some((mut number, row)) = tries.next() {
             let attempt = Try::from_row(row);
-            match attempt.part_at(ledger) {
-                Some(part) if attempt.is_booked(part) => {
+            match attempt.part_at(ledger).map(|part| (part, attempt.booking(part))) {
+                Some((part, Booking::Try { with_mark })) => {
                     let share = attempt.share(part, &attempt.outline(number, &secret));
                     (legs, bytes) = (legs + share.moves.len(), bytes + share.sealed.len());
                     let timeout_ms = (!attempt.has_when).then_some(attempt.terms.timeout_ms);
-                    let end = attempt.end.map(|end| (end, secret.tag(number, end)));
+                    let end = attempt.end().map(|end| (end, secret.tag(number, end)));
                     entries.push(Booked::Try { number, share, timeout_ms, end });
-                    if end.is_none() && attempt.progress[part].duties.keeps_mark && !attempt.may_disagree() {
+                    if with_mark {
                         let (share, end) = (attempt.mark(), Some((End::Refunded, secret.mark(number))));
                         entries.push(Booked::Try { number: number + 1, share, timeout_ms, end });
                     }
                 }
-                Some(part) if attempt.end.is_none() && attempt.progress[part].is_sent => unread.push(number),
-                Some(part) if attempt.end == Some(End::Refunded) && attempt.bar.is_none() => {
+                Some((_, Booking::Unread)) => unread.push(number),
+                Some((part, Booking::Keys)) => {
                     let share = attempt.share(part, &attempt.outline(number, &secret));
                     legs += share.moves.len();
                     entries.push(Booked::Keys(number, Share { sealed: Bytes::new(), ..share }));
@@ -259,10 +251,9 @@ impl Escrow {
                 break;
             }
         }
-        // The ledger's vote may have come before it was lost, and be read only later.
         unread
             .into_iter()
-            .for_each(|number| _ = self.revise(self.this(), number, |it| it.end_as(End::Dropped)));
+            .for_each(|number| _ = self.revise(self.this(), number, |it| it.apply(Event::VoteVoided)));
         Ok((self.dated_page(ledger, &entries), next))
     }
 }

@@ -3,17 +3,17 @@
 //! takes the `when` of a repeat, or of the vat that it names, and only its operator can refund it meanwhile.
 
 use vatkeep_sdk::{granted, prelude::*};
+use vatkeep_settlement_core::Why;
 
 use crate::{
     Cause,
     escrow::{
         Courier, Escrow, Outcome, Settlement, Status, Task,
+        attempt::{Event, Stage},
         book::Found,
-        flight::cancelled,
         settle::Next,
         when::{Unread, fingerprint},
     },
-    wire::End,
 };
 
 /// In place of its fingerprint.
@@ -32,11 +32,11 @@ pub const CONDITIONS_GRANT: &str = "conditions";
 
 impl Escrow {
     pub(in crate::escrow) fn is_revived(&self, number: u64) -> bool {
-        number <= self.epoch.after && self.attempt(number).is_some_and(|it| it.is_revived())
+        number <= self.epoch.after && self.attempt(number).is_some_and(|it| it.any(Stage::Revived))
     }
 
     pub(in crate::escrow) fn go_on_funded(&mut self, number: u64) {
-        let goes_on = self.attempt(number).is_some_and(|it| it.end.is_none() && !it.is_revived());
+        let goes_on = self.attempt(number).is_some_and(|it| it.end().is_none() && !it.any(Stage::Revived));
         match self.conditions.get(&number) {
             _ if !goes_on || !self.may_decide(number) => {}
             Some(_) if self.has_open_when(number) => {}
@@ -49,7 +49,7 @@ impl Escrow {
     pub(in crate::escrow) fn is_loss(&self, number: u64, error: &Error) -> bool {
         matches!(error.code(), Some(Code::PeerRestarted { state_lost: true }))
             && self.attempt(number).is_some_and(|it| {
-                (it.end.is_none() || it.is_deferred())
+                (it.end().is_none() || it.is_deferred())
                     && (number <= self.epoch.after || it.terms.when_from.is_some())
             })
     }
@@ -142,7 +142,7 @@ impl Vigil {
         }
         // Another vigil may have taken this one's place.
         if !this.read(|escrow| {
-            escrow.attempt(number).is_some_and(|it| it.when == Some(LOST_WHEN) && it.end.is_none())
+            escrow.attempt(number).is_some_and(|it| it.when == Some(LOST_WHEN) && it.end().is_none())
         }) {
             LOST.clear(&id);
         }
@@ -156,7 +156,7 @@ impl Escrow {
             self.revise(this, number, |attempt| {
                 if attempt.when == Some(LOST_WHEN) {
                     LOST.clear(&attempt.id);
-                    attempt.abort(End::Refunded, cancelled());
+                    attempt.apply(Event::Refund(Why::Cancelled.into()));
                 }
             });
         }

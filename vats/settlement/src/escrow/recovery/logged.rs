@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use crate::{
     escrow::{
         Escrow,
-        attempt::{Stage, Terms, Try},
+        attempt::{Event, Terms, Try},
         witnessed::{Fact, IN_LOG},
     },
     id::Id,
@@ -21,8 +21,7 @@ impl Escrow {
 
     pub(super) fn replay_fact(&mut self, at: Time, (number, fact, logged): &(u64, Fact, Bytes)) -> usize {
         self.replay_try(*number, logged, |attempt| {
-            fact.iter().for_each(|end| attempt.end_as(*end));
-            attempt.note_witness(*fact, IN_LOG);
+            attempt.apply(Event::Testified(*fact, IN_LOG.to_owned()));
             fact.iter().for_each(|_| attempt.date_beside(at));
         })
     }
@@ -37,7 +36,7 @@ impl Escrow {
         change(&mut it.attempt);
         if it.attempt.is_finished() {
             // Only an open try is judged, and gets its outcome.
-            it.attempt.progress.iter_mut().for_each(|progress| progress.stage = Stage::Unknown);
+            it.attempt.apply(Event::Reopened);
         }
         self.tries.insert(&number, &it.attempt.to_row());
         self.note_open(number);

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use session::Session;
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, attempt::Stage, links::Link};
+use super::{Escrow, attempt::Event, links::Link};
 use crate::{
     SLICE_ROWS,
     ledger::{LedgerAgent, LedgerAgentCalls},
@@ -230,14 +230,8 @@ impl Role for Escrow {
         let mut load = super::gather::Load::default();
         let rest = self.open_tries(from).find(|number| !load.add(self.in_hand(*number)));
         for it in &mut load.round {
-            for progress in &mut it.attempt.progress {
-                let is_over = matches!(progress.stage, Stage::Done | Stage::Recalled);
-                (progress.stage, progress.is_sent) =
-                    (if is_over { progress.stage } else { Stage::Unknown }, false);
-            }
-            if it.attempt.witnessed.is_some() || self.lacks_witness(&it.attempt) {
-                it.attempt.witnessed.get_or_insert_default().is_sought = false;
-            }
+            let needs_witness = self.lacks_witness(&it.attempt);
+            it.attempt.apply(Event::Doubted { needs_witness });
             self.put_in_doubt(it);
             self.tries.insert(&it.number, &it.attempt.to_row());
         }

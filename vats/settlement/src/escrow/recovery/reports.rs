@@ -4,13 +4,12 @@
 //! which is how a session finds those that wait for its own.
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::{escrow::Findings, ledger::Record};
 
 use crate::{
-    Cause,
-    cause::Reason,
     escrow::{
         Courier, Escrow, Outcome, Task,
-        attempt::{Bar, Part, Stage, Terms, Try},
+        attempt::{Event, Part, Stage, Terms, Try},
         gather::Load,
         round::{InHand, Round},
         seal::Secret,
@@ -33,73 +32,28 @@ const INCOMPLETE: Alarm = Alarm::new(
 /// In place of a ledger's name, for the tries of which any ledger may be the witness.
 const EVERY_LEDGER: &str = "";
 
-fn was_restored(end: End) -> Reason {
-    match end {
-        End::Refunded => {
-            Reason::new(Cause::RefundedBefore, "it was refunded, and the escrow has lost the reason")
-        }
-        _ => Reason::new(Cause::LedgerUnavailable, "the escrow or a ledger was restored"),
-    }
-}
-
 impl Try {
     pub(super) fn part_at(&self, ledger: &str) -> Option<usize> {
         self.terms.parts.iter().position(|part| part.ledger == ledger)
     }
-
-    pub(super) fn end_as(&mut self, end: End) {
-        match end {
-            End::Committed => _ = self.end.get_or_insert(end),
-            _ => self.abort(end, was_restored(end)),
-        }
-    }
-
-    fn abandon(&mut self, part: usize) {
-        self.end_as(End::Dropped);
-        self.let_all_end();
-        if self.progress[part].stage != Stage::Done {
-            let stage = if self.end == Some(End::Committed) { Stage::Unknown } else { Stage::Done };
-            (self.progress[part].stage, self.progress[part].is_sent) = (stage, false);
-            if self.keeps_refund(part) {
-                self.bar_refund();
-            }
-        }
-        // It can no longer say what another escrow had paid.
-        if self.outcome == Outcome::Pending && self.owner().is_some() {
-            self.bar = Some(Bar::Refused(was_restored(End::Dropped)).into());
-        }
-    }
-
-    /// It will never be called refunded.
-    fn bar_refund(&mut self) {
-        if self.end == Some(End::Refunded) && self.outcome == Outcome::Pending {
-            self.bar.get_or_insert_with(|| Bar::Refused(was_restored(End::Dropped)).into());
-        }
-    }
 }
 
 impl InHand {
-    /// A payer that is not whole may have given the money or the key to another try since it made the hold.
-    fn hear_report(&mut self, part: usize, said: Said, is_whole: bool, secret: &Secret) {
-        let attempt = &mut self.attempt;
-        attempt.progress[part].stage = match said {
-            _ if attempt.progress[part].stage == Stage::Recalled => return,
-            Said::Held if is_whole || !attempt.terms.parts[part].pays() => Stage::Held,
-            Said::Held if attempt.has_when => Stage::Revived,
-            Said::Ended(end, tag)
-                if tag == secret.tag(self.number, end) && attempt.end.is_none_or(|it| it == end) =>
-            {
-                attempt.end_as(end);
-                Stage::Done
-            }
-            Said::Declined => Stage::Absent,
-            Said::Held | Said::Unscreened | Said::Ended(..) => Stage::Unknown,
+    /// An end counts only with this escrow's tag.
+    fn hear_report(&mut self, part: usize, said: Said, is_whole: bool, is_remote: bool, secret: &Secret) {
+        let record = match said {
+            Said::Held => Record::Held,
+            Said::Unscreened => Record::Screening,
+            Said::Declined => Record::Declined,
+            Said::Ended(end, tag) if tag == secret.tag(self.number, end) => Record::Ended(end),
+            Said::Ended(..) => Record::Nothing,
         };
+        self.attempt.apply(Event::Reported { part, record, is_whole, is_remote });
     }
 }
 
 impl Escrow {
-    pub(super) fn put_in_doubt(&mut self, InHand { number, attempt, .. }: &InHand) {
+    pub(super) fn put_in_doubt(&mut self, InHand { number, attempt }: &InHand) {
         self.unjudged.insert(number, &());
         if attempt.awaits_every_report() {
             self.owe(EVERY_LEDGER, *number);
@@ -130,7 +84,7 @@ impl Escrow {
         let numbers = |it: &InHand| {
             it.number..=it.number + u64::from(it.attempt.has_mark() && it.attempt.may_disagree())
         };
-        let is_asked = |it: &&InHand| it.attempt.end.is_none() || it.attempt.awaits_every_report();
+        let is_asked = |it: &&InHand| it.attempt.end().is_none() || it.attempt.awaits_every_report();
         let is_deal = |it: &InHand| it.attempt.has_when && it.attempt.part_at(ledger).is_none();
         let list = |of_deals| {
             load.round
@@ -166,24 +120,21 @@ impl Escrow {
                 continue;
             }
             let found = match self.attempt(number) {
-                Some(attempt) => {
-                    self.unjudged.contains(&number).then_some(InHand { number, attempt, is_confirmed: false })
-                }
+                Some(attempt) => self.unjudged.contains(&number).then_some(InHand { number, attempt }),
                 None => self.rebuild(ledger, row, is_whole, &secret).inspect(|_| fetched += 1),
             };
             let Some((part, mut it)) = found.and_then(|it| Some((it.attempt.part_at(ledger)?, it))) else {
                 continue;
             };
-            it.hear_report(part, said, is_whole, &secret);
-            if let (Stage::Done, Some(at)) = (it.attempt.progress[part].stage, date(number)) {
+            it.hear_report(part, said, is_whole, link.is_remote, &secret);
+            if let (Stage::Done, Some(at)) = (it.attempt.parts()[part].stage, date(number)) {
                 if dates[&number].is_exact || !link.is_remote {
                     it.attempt.note_applied(part, dates[&number].at);
                 }
                 it.attempt.date_deal(at);
                 it.attempt.date_beside(dates[&number].beside.map_or(at, |at| at.min(now())));
             }
-            it.is_confirmed = link.is_remote && it.attempt.progress[part].stage == Stage::Done;
-            if it.attempt.outcome == Outcome::Pending {
+            if it.attempt.outcome() == Outcome::Pending {
                 self.claim_id(&it);
             }
             if it.attempt.is_finished() {
@@ -228,8 +179,7 @@ impl Escrow {
             self.tries.insert(&number, &it.attempt.to_row());
             return None;
         }
-        fact.into_iter().for_each(|end| it.attempt.end_as(end));
-        it.attempt.note_witness(fact, ledger);
+        it.attempt.apply(Event::Testified(fact, ledger.to_owned()));
         self.index_try(ledger, number);
         if is_new {
             it.attempt.terms.parts.iter().for_each(|part| self.suspect_if_unknown(&part.ledger));
@@ -238,7 +188,7 @@ impl Escrow {
         }
         // Its own ledgers may have reported already, so this one's session judges it too.
         self.owe(ledger, number);
-        if it.attempt.outcome == Outcome::Pending {
+        if it.attempt.outcome() == Outcome::Pending {
             self.claim_id(&it);
         }
         self.put_down(&mut vec![it]);
@@ -253,13 +203,11 @@ impl Escrow {
     }
 
     pub(in crate::escrow) fn unknown_try(&self, number: u64, id: Id, terms: Terms) -> InHand {
-        let mut attempt = Try::new(id, self.located(terms), Moment::now());
-        for progress in &mut attempt.progress {
-            (progress.stage, progress.duties.keeps_mark) = (Stage::Unknown, false);
-        }
+        let head = terms.head(Moment::now());
+        let mut attempt = Try::new(id, self.located(terms), head);
+        attempt.apply(Event::Rebuilt);
         attempt.when = attempt.has_when.then_some(super::deals::LOST_WHEN);
-        attempt.witnessed = attempt.is_inside().then(Box::default);
-        InHand { number, attempt, is_confirmed: false }
+        InHand { number, attempt }
     }
 
     fn suspect_if_unknown(&mut self, ledger: &str) {
@@ -281,14 +229,14 @@ impl Escrow {
             return None;
         }
         let mut it = self.lost_try(number, id, terms);
-        for part in 0..it.attempt.progress.len() {
+        for part in 0..it.attempt.parts().len() {
             let other = it.attempt.terms.parts[part].ledger.clone();
             self.suspect_if_unknown(&other);
             if !it.attempt.terms.parts[part].keeps_terms
                 && let Some(stray) = self.strays.remove(&(number, other))
             {
                 let (said, whole_in): Stray = unpack(&stray);
-                it.hear_report(part, said, whole_in == Some(incarnation()), secret);
+                it.hear_report(part, said, whole_in == Some(incarnation()), false, secret);
             }
         }
         self.note_open(number);
@@ -297,14 +245,14 @@ impl Escrow {
     }
 
     /// An ID leads to its committed try, or else to its latest.
-    pub(in crate::escrow) fn claim_id(&mut self, InHand { number, attempt, .. }: &InHand) {
+    pub(in crate::escrow) fn claim_id(&mut self, InHand { number, attempt }: &InHand) {
         let key = attempt.key(self.counts.salt);
         let gives_way = |other: u64| {
-            let is_undecided = |it: Try| it.outcome == Outcome::Pending && it.end != Some(End::Committed);
-            attempt.end == Some(End::Committed)
+            let is_undecided = |it: Try| it.outcome() == Outcome::Pending && it.end() != Some(End::Committed);
+            attempt.end() == Some(End::Committed)
                 || other < *number && self.attempt(other).is_some_and(is_undecided)
         };
-        if attempt.end != Some(End::Dropped)
+        if attempt.end() != Some(End::Dropped)
             && self.numbers.get(&key).is_none_or(|it| it != *number && gives_way(it))
         {
             self.numbers.insert(&key, number);
@@ -312,85 +260,57 @@ impl Escrow {
     }
 
     /// After a loss, one ID may have several open tries. Of those that paid nothing, only the first that is proven gives an
-    /// outcome. `listed` has those that this crank has yet to store.
-    pub(in crate::escrow) fn list_once(&mut self, number: u64, attempt: &mut Try, listed: &[u64]) {
+    /// outcome. Returns whether that is this one. `listed` has those that this crank has yet to store.
+    pub(in crate::escrow) fn claim_outcome(&mut self, number: u64, attempt: &Try, listed: &[u64]) -> bool {
         let key = attempt.key(self.counts.salt);
         let is_listed = |other: u64| match self.attempt(other) {
             _ if listed.contains(&other) => true,
-            Some(it) => it.outcome != Outcome::Pending || it.end == Some(End::Committed),
+            Some(it) => it.outcome() != Outcome::Pending || it.end() == Some(End::Committed),
             None => !self.unjudged.contains(&other),
         };
         let holder = self.numbers.get(&key);
         if holder.is_some_and(|other| other != number && is_listed(other)) {
-            attempt.outcome = Outcome::Pending;
-            attempt.bar = Some(Bar::Refused(was_restored(End::Dropped)).into());
-        } else if holder != Some(number) {
+            return false;
+        }
+        if holder != Some(number) {
             self.numbers.insert(&key, &number);
         }
+        true
     }
 
-    /// A deal's mark shows that the ledgers beside the escrow had agreed, whatever they have now.
-    fn take_mark(&mut self, InHand { number, attempt, .. }: &mut InHand) {
+    /// The part whose ledger has reported a deal's mark.
+    fn take_mark(&mut self, InHand { number, attempt }: &InHand) -> Option<usize> {
         let mark = self.secret().mark(*number);
         let has_mark = |part: &Part| {
             let stray = self.strays.remove(&(*number + 1, part.ledger.clone()));
             stray.is_some_and(|row| matches!(unpack::<Stray>(&row).0, Said::Ended(_, tag) if tag == mark))
         };
-        let Some(keeper) = attempt.terms.parts.iter().position(has_mark) else { return };
-        attempt.progress[keeper].duties.keeps_mark = true;
-        attempt.progress.iter_mut().for_each(|it| it.duties.may_disagree = false);
+        attempt.terms.parts.iter().position(has_mark)
     }
 
-    /// For a try of which every ledger has reported. An end stands. With none, only a try whose client may have been
-    /// answered goes on, and only if every ledger had agreed to it.
+    /// For a try of which every ledger has reported.
     fn judge(&mut self, it: &mut InHand) {
         self.unjudged.remove(&it.number);
         if it.attempt.witnessed.is_some() {
             self.owed.remove(&(EVERY_LEDGER.to_owned(), it.number));
         }
+        let is_remote =
+            Vec::from_iter(it.attempt.terms.parts.iter().map(|part| self.link(&part.ledger).is_remote));
+        let mut findings =
+            Findings { is_remote: &is_remote, may_be_said: it.attempt.terms.is_early, ..Findings::default() };
         if it.attempt.has_when {
-            self.take_mark(it);
-            if let Some(end) = self.logged_ends.remove(&it.number) {
-                it.attempt.end_as(unpack(&end));
-                it.attempt.let_all_end();
-            }
+            findings.marked = self.take_mark(it);
+            findings.logged_end = self.logged_ends.remove(&it.number).map(|end| unpack(&end));
+            findings.is_logged_funded = self.unmarked.get(&it.number) == Some(true);
         }
-        let is_logged = it.attempt.has_when && self.unmarked.get(&it.number) == Some(true);
-        it.attempt.witnessed.iter_mut().for_each(|witnessed| witnessed.may_be_marked |= is_logged);
-        let had_agreed = is_logged || it.attempt.has_mark() && !it.attempt.may_disagree();
-        for part in 0..it.attempt.progress.len() {
-            match (it.attempt.progress[part].stage, self.link(it.attempt.ledger(part)).is_remote) {
-                (Stage::Done, true) => {
-                    it.is_confirmed = true;
-                    it.attempt.let_all_end();
-                }
-                (Stage::Unknown, false) if had_agreed => it.attempt.progress[part].stage = Stage::Revived,
-                _ => {}
-            }
-        }
-        let stages = || it.attempt.progress.iter().map(|progress| progress.stage);
-        let (is_held, is_declined) =
-            (stages().all(|it| it == Stage::Held), stages().any(|it| it == Stage::Absent));
-        let may_be_funded =
-            it.attempt.due.is_none() && stages().all(|it| matches!(it, Stage::Held | Stage::Revived));
-        match &it.attempt.terms {
-            _ if is_declined => it.attempt.end_as(End::Refunded),
-            terms if (is_held || may_be_funded) && terms.has_when => {}
-            terms if is_held && terms.is_early => it.attempt.end_as(End::Committed),
-            _ => it.attempt.end_as(End::Dropped),
-        }
-        if it.attempt.end.is_none() {
+        it.attempt.apply(Event::Judged(findings));
+        if it.attempt.end().is_none() {
             self.found_undecided.insert(&it.number, &incarnation());
         }
-        for progress in it.attempt.progress.iter_mut().filter(|_| it.attempt.end.is_some()) {
-            if matches!(progress.stage, Stage::Absent | Stage::Revived) {
-                progress.stage = Stage::Unknown;
-            }
-        }
-        if it.attempt.outcome == Outcome::Pending {
+        if it.attempt.outcome() == Outcome::Pending {
             self.claim_id(it);
             if self.numbers.get(&it.attempt.key(self.counts.salt)) != Some(it.number) {
-                it.attempt.bar_refund();
+                it.attempt.apply(Event::Disowned);
             }
         }
     }
@@ -407,22 +327,18 @@ impl Escrow {
         });
         for it in &mut round {
             self.judge(it);
-            for part in 0..it.attempt.progress.len() {
+            for part in 0..it.attempt.parts().len() {
                 let ledger = &it.attempt.terms.parts[part].ledger;
                 if self.link(ledger).standing.is_gone {
-                    if it.attempt.end == Some(End::Committed)
-                        && Some(it.number) < self.confirmed_before.get(ledger)
-                    {
-                        it.attempt.progress[part].stage = Stage::Done;
-                    }
-                    it.attempt.abandon(part);
+                    let had_confirmed = Some(it.number) < self.confirmed_before.get(ledger);
+                    it.attempt.apply(Event::Gone { part, had_confirmed });
                 }
             }
         }
         self.advance(&mut round);
         self.gather(this, &round);
         self.put_down(&mut round);
-        round.iter().filter(|it| it.attempt.end.is_none()).for_each(|it| self.go_on_funded(it.number));
+        round.iter().filter(|it| it.attempt.end().is_none()).for_each(|it| self.go_on_funded(it.number));
     }
 
     /// For a ledger that has reported. Returns where to go on from.
@@ -444,7 +360,9 @@ impl Escrow {
         self.judge_all(load.round);
         for (number, part) in parts {
             if self.may_decide(number) {
-                self.revise(self.this(), number, |attempt| attempt.abandon(part));
+                self.revise(self.this(), number, |attempt| {
+                    attempt.apply(Event::Gone { part, had_confirmed: false })
+                });
             }
         }
         last.or_else(|| self.end_wait(ledger))

@@ -4,7 +4,7 @@
 use vatkeep_sdk::prelude::*;
 
 use crate::{
-    escrow::{Courier, Escrow, Task, attempt::Stage, round::InHand},
+    escrow::{Courier, Escrow, Task, attempt::Event, round::InHand},
     wire::{ALREADY_HELD, Objection},
 };
 
@@ -35,10 +35,7 @@ impl Escrow {
 
     pub(in crate::escrow) fn ask_again(&mut self, number: u64, part: usize, history: u64) {
         if history == incarnation() {
-            self.revise(self.this(), number, |attempt| {
-                let progress = &mut attempt.progress[part];
-                progress.is_sent &= progress.stage != Stage::Revived;
-            });
+            self.revise(self.this(), number, |attempt| attempt.apply(Event::AskAgain(part)));
         }
     }
 }

@@ -27,7 +27,7 @@ const CLOSED: Alarm = Alarm::new(
      recovered.",
 );
 
-pub(super) const IS_CLOSED: &str = "the ledger was restored or replaced, and is still closed";
+pub(crate) const IS_CLOSED: &str = "the ledger was restored or replaced, and is still closed";
 const STRANGER: &str = "this ledger has forgotten it; give it a mandate, and have it `connect` again";
 const EARLIER: &str = "it has not called since version 0.5; upgrade it, and have it `connect` again";
 
