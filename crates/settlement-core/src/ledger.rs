@@ -182,16 +182,11 @@ pub fn screened<R, O>(verdict: Result<(), R>) -> Step<R, O> {
 /// The escrow's end, which may be a repeat. `share` is how a refund's own share meets the books, if it came
 /// with one. The try `is_pruned` if it is no later than one that the ledger has pruned.
 #[inline(always)]
-pub fn end<B: Books>(
-    record: Record,
-    end: End,
-    share: Option<&mut B>,
-    is_pruned: impl FnOnce() -> bool,
-) -> StepOf<B> {
+pub fn end<B: Books>(record: Record, end: End, share: Option<&mut B>, is_pruned: bool) -> StepOf<B> {
     match (record, end, share) {
         (Record::Held | Record::Screening, ..) => Step::doing(Effect::End(end)),
         (Record::Nothing, End::Refunded, Some(books)) => refund_unheld(books),
-        (Record::Nothing, End::Committed, _) if is_pruned() => Step::AGREED,
+        (Record::Nothing, End::Committed, _) if is_pruned => Step::AGREED,
         (Record::Ended(End::Committed), End::Committed, _) => Step::AGREED,
         (Record::Ended(End::Committed), ..)
         | (_, End::Committed, _)
@@ -254,7 +249,7 @@ impl Record {
     }
 
     /// What a restored escrow is told. A hold whose key another try has taken counts as no vote.
-    pub fn reported(self, standing: impl FnOnce() -> Standing) -> Self {
-        if self == Self::Held && standing() == Standing::KeyTaken { Self::Screening } else { self }
+    pub fn reported(self, has_lost_key: impl FnOnce() -> bool) -> Self {
+        if self == Self::Held && has_lost_key() { Self::Screening } else { self }
     }
 }

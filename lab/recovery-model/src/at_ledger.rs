@@ -180,7 +180,7 @@ impl Model<'_> {
         with_share: bool,
     ) -> StepOf<Share<'a>> {
         let (mut share, store) = (self.share(w, slot, t), w.slots[slot].store);
-        ledger::end(store.get(t).into(), end, with_share.then_some(&mut share), || store.pruned.has(t))
+        ledger::end(store.get(t).into(), end, with_share.then_some(&mut share), store.pruned.has(t))
     }
 
     /// A ledger that is still recovering would be given the end with its next book.
@@ -221,6 +221,6 @@ impl Model<'_> {
 
     pub fn report(&self, w: &World, slot: usize, t: usize) -> Record {
         let share = self.share(w, slot, t);
-        ledger::Record::from(share.me.store.get(t)).reported(|| share.standing()).into()
+        ledger::Record::from(share.me.store.get(t)).reported(|| share.standing() == Standing::KeyTaken).into()
     }
 }

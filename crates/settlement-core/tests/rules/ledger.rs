@@ -75,7 +75,7 @@ fn an_end_is_final_may_be_repeated_and_is_confirmed_only_if_it_is_so() {
         .flat_map(|facts| records().flat_map(move |it| ENDS.map(|end| (facts, it, end))))
     {
         for (with_share, is_pruned) in [(false, false), (false, true), (true, false), (true, true)] {
-            let take = |record| ledger::end(record, end, with_share.then_some(&mut { facts }), || is_pruned);
+            let take = |record| ledger::end(record, end, with_share.then_some(&mut { facts }), is_pruned);
             let Step { effect, answer } = take(before);
             let after = effect.map_or(before, |effect| before.after(effect));
             let case = format!("{before:?} {end:?} {with_share} {is_pruned} {facts:?}");
@@ -124,7 +124,10 @@ fn only_a_sound_deal_is_confirmed_and_only_a_freed_one_gives_way() {
         assert_eq!(answer.is_ok(), standing == Standing::Sound);
         assert_eq!(effect == Some(Effect::DeclineHold), standing == Standing::Freed);
         assert_eq!(matches!(answer, Err(Objection::Declined(_))), standing == Standing::Freed);
-        assert_eq!(Record::Held.reported(|| standing) == Record::Held, standing != Standing::KeyTaken);
+        assert_eq!(
+            Record::Held.reported(|| standing == Standing::KeyTaken) == Record::Held,
+            standing != Standing::KeyTaken
+        );
         let second_reserve = ledger::confirm::<Reason, bool>(false, || standing);
         assert_eq!(second_reserve, Step { effect: None, answer: Err(Objection::Refused(OTHER)) });
     }

@@ -109,7 +109,7 @@ impl World {
                 .into(),
             Message::End(end, with_share) => cases
                 .map(|mut facts| {
-                    ledger::end(self.records[part], end, with_share.then_some(&mut facts), || false)
+                    ledger::end(self.records[part], end, with_share.then_some(&mut facts), false)
                 })
                 .map(|step| self.at_ledger(part, step, false))
                 .collect(),

@@ -12,6 +12,7 @@ mod forget;
 mod holds;
 mod inquiries;
 mod keys;
+mod life;
 mod mandate;
 mod members;
 mod offers;

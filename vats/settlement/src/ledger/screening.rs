@@ -4,6 +4,7 @@
 //! its own, so a slow hook holds up nothing else in the batch. Until it has voted, the ledger never reports the hold as agreed.
 
 use vatkeep_sdk::{granted, prelude::*};
+use vatkeep_settlement_core::ledger::{self as rules, Effect, Step};
 
 use super::{Act, Connection, Ledger, TryName, tries::Held};
 use crate::{
@@ -157,8 +158,10 @@ pub(super) async fn vote(ledger: Ref<Ledger>, tie: &Tie, number: u64) -> Result<
         }
         Err(_) => Some(Reason::timed_out()),
     };
-    ledger.update(|ledger| ledger.take_verdict(tie, number, reason.is_none()))?;
-    Ok(reason.map(Objection::Declined))
+    let Step { effect, answer } = rules::screened(reason.map_or(Ok(()), Err));
+    let is_declined = effect == Some(Effect::DeclineHold);
+    ledger.update(|ledger| ledger.take_verdict(tie, number, is_declined))?;
+    Ok(answer.err())
 }
 
 impl Ledger {
@@ -196,10 +199,9 @@ impl Ledger {
 
     /// A try that waits for a `when` has no timeout yet.
     #[cold]
-    pub(super) fn put_off_vote(&mut self, name: TryName, timeout_ms: Option<u64>) -> Objection {
+    pub(super) fn put_off_vote(&mut self, name: TryName, timeout_ms: Option<u64>) {
         let due = Moment(Moment::now().0.saturating_add(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)));
         self.unscreened.insert(&name, &Unscreened { history: incarnation(), due });
-        Objection::Screening
     }
 
     fn awaiting_vote(&self, tie: &Tie, number: u64) -> Result<(Connection, Held, Moment)> {
@@ -232,11 +234,11 @@ impl Ledger {
         Ok((screening.map(|it| it.hook).filter(|_| !proposal.legs.is_empty()), proposal))
     }
 
-    fn take_verdict(&mut self, tie: &Tie, number: u64, accepts: bool) -> Result<()> {
+    fn take_verdict(&mut self, tie: &Tie, number: u64, is_declined: bool) -> Result<()> {
         let (connection, held, _) = self.awaiting_vote(tie, number)?;
         let name = (connection.number, number);
         self.unscreened.remove(&name);
-        if !accepts {
+        if is_declined {
             let mut session = self.begin_session(connection);
             self.decline_hold(&mut session, number, held);
             self.end_session(&session);

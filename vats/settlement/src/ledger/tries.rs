@@ -1,7 +1,4 @@
-//! A ledger's side of a try: it holds its share, and later ends it on the escrow's word.
-//!
-//! Every check is made at the reserve, so an end cannot fail. An end is final, and its row is kept, since its escrow may
-//! have to be rebuilt from it.
+//! A ledger's tries: the batches that name them, their rows, and their money. [`life`](super::life) decides what becomes of each.
 
 use std::cell::LazyCell;
 
@@ -9,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Change, Connection, ConnectionNo, Ledger, Terms, account::overflow, earlier::STILL_READING, keys::Key,
-    mandate::Sums, recovery::IS_CLOSED, room::Fit,
+    Change, Connection, ConnectionNo, Ledger, Terms, account::overflow, keys::Key, mandate::Sums, room::Fit,
 };
 use crate::{
     Accounts, Cause, Decision, MAX_NAME_BYTES,
@@ -78,7 +74,7 @@ impl Session {
     }
 
     /// `None` for the ledger's root, which may do anything.
-    fn scope(&self) -> Result<Option<(&str, &Terms)>, Reason> {
+    pub fn scope(&self) -> Result<Option<(&str, &Terms)>, Reason> {
         let terms = self.terms.as_ref().map(|terms| terms.as_ref().map_err(Reason::clone)).transpose()?;
         Ok(self.mandate().zip(terms))
     }
@@ -153,117 +149,10 @@ impl Ledger {
         Ok((objections, times))
     }
 
-    fn read_terms(&self, session: &mut Session) {
+    pub(super) fn read_terms(&self, session: &mut Session) {
         if let (None, Some((name, generation))) = (&session.terms, &session.connection.mandate) {
             session.terms = Some(self.terms_in_force(name, Some(*generation)));
         }
-    }
-
-    /// Only the ledger that has an account owns its IDs, and can say that one was not paid.
-    fn check_payers(&self, share: &Share) -> Result<(), Objection> {
-        let lacking = Vec::from_iter(share.debits().filter(|it| !self.accounts.contains(&it.account)));
-        lacking.first().map_or(Ok(()), |it| Err(Objection::Refused(no_account(it.account).at(it.leg))))
-    }
-
-    /// Whether the try may have its keys. It is declined only if none of them has paid.
-    fn check_keys(
-        &self,
-        session: &mut Session,
-        number: u64,
-        share: &Share,
-        is_deal: bool,
-    ) -> Result<(), Objection> {
-        let refused = |leg: u32, reason: Reason| Objection::Refused(reason.at(leg));
-        if !self.is_open() || self.unmarked > 0 {
-            let why = if self.is_open() { STILL_READING } else { IS_CLOSED };
-            return Err(refused(share.moves[0].leg, Reason::new(Cause::LedgerUnavailable, why)));
-        }
-        self.read_terms(session);
-        let mut verdict = Ok(());
-        for &Move { leg, account, .. } in share.debits() {
-            if self.only_debtor.is_some_and(|escrow| escrow != session.connection.escrow) {
-                let why =
-                    "the ledger takes no payment through this escrow until an absent ledger has reported";
-                return Err(refused(leg, Reason::new(Cause::LedgerUnavailable, why)));
-            }
-            if let Some((name, terms)) = session.scope().map_err(|reason| refused(leg, reason))? {
-                terms.check_debit(name, account).map_err(|reason| refused(leg, reason))?;
-            }
-            match self.check_key(&share.id, account, None, is_deal) {
-                Ok(()) => {}
-                Err(Objection::Declined(reason)) => verdict = Err(Objection::Declined(reason.at(leg))),
-                Err(Objection::Refused(_))
-                    if matches!(self.key_of(&share.id, account), Some(Key::Try(holder))
-                        if self.are_one_try(holder, (session.connection.number, number))) => {}
-                Err(Objection::Refused(reason)) => return Err(refused(leg, reason)),
-                other => return other,
-            }
-        }
-        verdict
-    }
-
-    fn reserve_try(
-        &mut self,
-        session: &mut Session,
-        number: u64,
-        share: Share,
-        timeout_ms: Option<u64>,
-        is_firm: bool,
-        may_wait: bool,
-    ) -> Result<(), Objection> {
-        let name = (session.connection.number, number);
-        if self.held.contains(&name) {
-            if timeout_ms.is_none() {
-                return self.confirm_hold(session, number);
-            }
-            return Err(Objection::Refused(Reason::new(Cause::UnderWay, crate::wire::ALREADY_HELD)));
-        }
-        if self.has_late_currency()
-            && self.knows_currency_after.get(&name.0).is_none_or(|last| number <= last)
-        {
-            let why = "the ledger has been given a currency; upgrade the escrow, and `connect` it again";
-            return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, why)));
-        }
-        let checked = self.check_keys(session, number, &share, timeout_ms.is_none());
-        let verdict = checked.and_then(|()| {
-            let scope =
-                session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
-            self.check_doubtful(&share)?;
-            self.set_aside(&share.moves, scope, session.sums, is_firm).map(|sums| session.sums = sums)
-        });
-        if let Err(Objection::Declined(_)) = verdict {
-            self.check_payers(&share)?;
-        }
-        match &verdict {
-            Ok(()) => {
-                let is_screened = self.screens(&share.moves);
-                if may_wait && timeout_ms.is_some() {
-                    self.note_offer(name, &share);
-                }
-                self.keep_hold(session, number, share, timeout_ms);
-                if is_screened {
-                    return Err(self.put_off_vote(name, timeout_ms));
-                }
-            }
-            Err(Objection::Declined(reason))
-                if may_wait && matches!(reason.code, Cause::InsufficientFunds | Cause::OverLimit) =>
-            {
-                return Err(Objection::Refused(reason.clone()));
-            }
-            Err(Objection::Declined(Reason {
-                code: Cause::InsufficientFunds | Cause::OverAccountLimit,
-                text,
-            })) if self.is_behind_offers(&share) => {
-                return Err(Objection::Refused(Reason::new(
-                    Cause::Busy,
-                    format!("{text} while a waiting payment is tried"),
-                )));
-            }
-            // A revoked mandate stores nothing, and has come this far only if it debits nothing.
-            Err(Objection::Declined(_)) if session.scope().is_ok() => self.keep_refund(name, share, None),
-            Err(_) => {}
-        }
-        verdict
     }
 
     /// Returns the mandate's sums with these holds. It changes nothing if it fails.
@@ -361,47 +250,25 @@ impl Ledger {
         self.ended.insert(&name, &pack(&Ended { share, end: End::Refunded, tag, at: now() }));
     }
 
-    pub(super) fn end_try(
+    /// For a `row` that has been taken from `held`.
+    pub(super) fn end_row(
         &mut self,
         session: &mut Session,
         number: u64,
+        mut row: Bytes,
         end: End,
         tag: [u8; 8],
-        share: Option<Share>,
-    ) -> Result<(), Objection> {
+    ) {
         let name = (session.connection.number, number);
-        if let Some(mut row) = self.held.remove(&name) {
-            // Both rows begin with the share, so that is not packed again.
-            let (share, rest) = postcard::take_from_bytes(&row).expect("this vat packed it");
-            let ((since, first, group, mandate), share_bytes) = (unpack(rest), row.len() - rest.len());
-            self.end_held(session, number, &Held { share, since, first, group, mandate }, end);
-            row.truncate(share_bytes);
-            append(&mut row, &(end, Some(tag), now()));
-            let dated = session.dated.or_else(|| self.feed.is_set_back().then(|| self.date()));
-            dated.inspect(|dated| append_date(&mut row, dated));
-            self.ended.insert(&name, &row);
-            return Ok(());
-        }
-        let earlier = self.ended.get(&name).map(|row| unpack::<Ended>(&row).end);
-        match (earlier, end, share) {
-            // It may have confirmed this before its restore, so the escrow is to ask again.
-            (None, End::Refunded, Some(_)) if !self.is_open() => Err(Objection::Lost),
-            (None, End::Refunded, Some(share)) => match self.check_keys(session, number, &share, false) {
-                Ok(()) | Err(Objection::Declined(_)) => {
-                    self.check_payers(&share)?;
-                    session.scope().map_err(Objection::Refused)?;
-                    self.keep_refund(name, share, Some(tag));
-                    Ok(())
-                }
-                refusal => refusal,
-            },
-            (Some(End::Committed), End::Committed, _) => Ok(()),
-            (None, End::Committed, _) if self.forgotten.get(&name.0) >= Some(number) => Ok(()),
-            (Some(End::Committed), ..) | (_, End::Committed, _) | (Some(End::Dropped), End::Refunded, _) => {
-                Err(Objection::Lost)
-            }
-            _ => Ok(()),
-        }
+        // Both rows begin with the share, so that is not packed again.
+        let (share, rest) = postcard::take_from_bytes(&row).expect("this vat packed it");
+        let ((since, first, group, mandate), share_bytes) = (unpack(rest), row.len() - rest.len());
+        self.end_held(session, number, &Held { share, since, first, group, mandate }, end);
+        row.truncate(share_bytes);
+        append(&mut row, &(end, Some(tag), now()));
+        let dated = session.dated.or_else(|| self.feed.is_set_back().then(|| self.date()));
+        dated.inspect(|dated| append_date(&mut row, dated));
+        self.ended.insert(&name, &row);
     }
 
     /// For a hold on which the ledger has yet to vote.

@@ -4,6 +4,7 @@
 //! is left overdrawn or paid twice is listed. That takes an escrow that lies, or a ledger that was opened without one.
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::ledger::{Entry, Record};
 
 use super::Lack;
 use crate::{
@@ -123,16 +124,18 @@ impl Ledger {
     }
 
     fn lacks(&self, connection: &Connection, gap: u64, entry: &Booked) -> bool {
-        match *entry {
-            Booked::End { number, .. } => self.held.contains(&(connection.number, number)),
-            // A refund that had no hold may have come after later tries.
+        let (number, entry) = match *entry {
+            Booked::End { number, end, .. } => (number, Entry::End(end)),
             Booked::Try { number, end, .. } => {
-                let is_late = || number > self.forgotten.get(&connection.number).unwrap_or(0);
-                (number > gap || matches!(end, Some((End::Refunded, _))) && is_late())
-                    && !self.ended.contains(&(connection.number, number))
+                let in_gap = number > gap;
+                let is_pruned = !in_gap && number <= self.forgotten.get(&connection.number).unwrap_or(0);
+                (number, Entry::Try { end: end.map(|(end, _)| end), in_gap, is_pruned })
             }
-            Booked::Keys(..) | Booked::Earlier { .. } | Booked::Listed(..) => true,
-        }
+            Booked::Keys(..) | Booked::Earlier { .. } | Booked::Listed(..) => return true,
+        };
+        let name = (connection.number, number);
+        let record = if self.held.contains(&name) { Record::Held } else { self.ended_record(name) };
+        record.take_entry(entry).is_some()
     }
 
     fn objection(
@@ -160,7 +163,7 @@ impl Ledger {
         })
     }
 
-    /// Returns whether it was new.
+    /// For an entry that the ledger `lacks`. Returns whether it was new.
     fn put_back(&mut self, session: &mut Session, entry: Booked, scope: Option<&[Terms]>) -> Result<bool> {
         let name = |number: u64| (session.connection.number, number);
         let (number, share, timeout_ms, end) = match entry {
@@ -175,9 +178,7 @@ impl Ledger {
                 self.review_funds(&share.moves);
                 return Ok(true);
             }
-            Booked::Try { number, share, timeout_ms, end } if !self.held.contains(&name(number)) => {
-                (number, share, timeout_ms, end)
-            }
+            Booked::Try { number, share, timeout_ms, end } => (number, share, timeout_ms, end),
             Booked::Earlier { share, end } => return self.put_back_earlier(session, &share, end),
             Booked::Listed(share, listing) => return self.take_listed(session, share, listing),
             Booked::Keys(_, share) if share.debits().all(|it| allows(scope, it)) => {

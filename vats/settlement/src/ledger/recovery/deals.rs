@@ -3,25 +3,24 @@
 //! so the escrow has it confirmed.
 
 use vatkeep_sdk::{granted, prelude::*};
+use vatkeep_settlement_core::ledger::Standing;
 
-use super::{IS_CLOSED, LedgerAgent};
+use super::LedgerAgent;
 use crate::{
-    Cause,
-    cause::Reason,
     escrow::{EscrowAgent, EscrowAgentCalls},
     ledger::{
         ConnectionNo, Ledger, TryName,
         keys::Key,
         overdue::OVERDUE,
-        tries::{Ended, Held, Session},
+        tries::{Ended, Held},
     },
     packing::unpack,
     party::{GRANT, Role},
-    wire::{End, Move, Objection},
+    wire::{End, Move},
 };
 
 impl Ledger {
-    fn hold_named(&self, name: TryName) -> Held {
+    pub(in crate::ledger) fn hold_named(&self, name: TryName) -> Held {
         unpack(&self.held.get(&name).expect("the ledger holds it"))
     }
 
@@ -38,17 +37,12 @@ impl Ledger {
     /// No single loss leaves an account overdrawn. After several, the ledger cannot tell which of its holds had been freed, so
     /// only a sole one gives way. Otherwise the account stays listed.
     #[cold]
-    pub(in crate::ledger) fn confirm_hold(
-        &mut self,
-        session: &mut Session,
-        number: u64,
-    ) -> Result<(), Objection> {
-        let name = (session.connection.number, number);
+    pub(in crate::ledger) fn standing(&self, name: TryName) -> Standing {
         if !self.is_open() {
-            return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, IS_CLOSED)));
+            return Standing::Unsure;
         }
         if self.has_lost_key(name) {
-            return Err(Objection::Refused(Reason::new(Cause::UnderWay, "another try has taken its ID")));
+            return Standing::KeyTaken;
         }
         let held = self.hold_named(name);
         let was_freed = |it: &Move| {
@@ -60,17 +54,7 @@ impl Ledger {
                     .get(&it.account)
                     .is_some_and(|funds| funds.is_overdrawn() && funds.show(it.account).held == own)
         };
-        if !held.share.debits().any(was_freed) {
-            self.unscreened.remove(&name);
-            return Ok(());
-        }
-        let moves = held.share.moves.clone();
-        self.decline_hold(session, number, held);
-        self.review_funds(&moves);
-        Err(Objection::Declined(Reason::new(
-            Cause::HoldLost,
-            "its hold had been freed before the ledger was restored",
-        )))
+        if held.share.debits().any(was_freed) { Standing::Freed } else { Standing::Sound }
     }
 
     pub(in crate::ledger) fn watch_escrow(&mut self, connection: ConnectionNo) {

@@ -1,6 +1,7 @@
 //! What a ledger has of one escrow's tries.
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::ledger::Record;
 
 use crate::{
     ledger::{
@@ -104,13 +105,14 @@ impl Ledger {
     }
 
     fn pack_report(&self, connection: ConnectionNo, mut page: Vec<Reported>) -> Bytes {
-        let is_unscreened = |number| self.has_rare_rows && self.unscreened.contains(&(connection, number));
-        let has_lapsed = |it: &Reported| {
-            matches!(it.said, Said::Held) && self.is_open() && self.has_lost_key((connection, it.number))
-        };
-        page.iter_mut()
-            .filter(|it| is_unscreened(it.number) || has_lapsed(it))
-            .for_each(|it| it.said = Said::Unscreened);
+        for it in page.iter_mut().filter(|it| matches!(it.said, Said::Held)) {
+            let name = (connection, it.number);
+            let is_screening = self.has_rare_rows && self.unscreened.contains(&name);
+            let record = if is_screening { Record::Screening } else { Record::Held };
+            if record.reported(|| self.is_open() && self.has_lost_key(name)) == Record::Screening {
+                it.said = Said::Unscreened;
+            }
+        }
         let date = |it: &Reported| Some((it.number, first_ended(&self.ended.get(&(connection, it.number))?)));
         pack_page(&page, &Dates::from_iter(page.iter().filter_map(date)))
     }

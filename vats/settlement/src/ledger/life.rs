@@ -1,0 +1,191 @@
+//! Running the [rules of a try](vatkeep_settlement_core::ledger) on this ledger: answering what they ask, and doing what they say.
+
+use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::ledger::{self as rules, Books, Effect, Record, Step};
+
+use super::{
+    IS_CLOSED, Ledger, TryName,
+    earlier::STILL_READING,
+    keys::Key,
+    tries::{Ended, Session, no_account},
+};
+use crate::{
+    Cause,
+    cause::Reason,
+    packing::unpack,
+    wire::{End, Move, Objection, Owner, Share},
+};
+
+/// A share for which the ledger has no hold.
+struct Unheld<'a> {
+    ledger: &'a mut Ledger,
+    session: &'a mut Session,
+    number: u64,
+    share: &'a Share,
+    is_deal: bool,
+    is_firm: bool,
+}
+
+impl Unheld<'_> {
+    fn check_key(&self, &Move { leg, account, .. }: &Move) -> Result<(), Objection> {
+        let Self { ledger, session, number, share, is_deal, .. } = self;
+        let refused = |reason: Reason| Objection::Refused(reason.at(leg));
+        if ledger.only_debtor.is_some_and(|escrow| escrow != session.connection.escrow) {
+            let why = "the ledger takes no payment through this escrow until an absent ledger has reported";
+            return Err(refused(Reason::new(Cause::LedgerUnavailable, why)));
+        }
+        if let Some((name, terms)) = session.scope().map_err(refused)? {
+            terms.check_debit(name, account).map_err(refused)?;
+        }
+        let is_own = || {
+            matches!(ledger.key_of(&share.id, account), Some(Key::Try(holder))
+                if ledger.are_one_try(holder, (session.connection.number, *number)))
+        };
+        match ledger.check_key(&share.id, account, None, *is_deal) {
+            Err(Objection::Declined(reason)) => Err(Objection::Declined(reason.at(leg))),
+            Err(Objection::Refused(_)) if is_own() => Ok(()),
+            Err(Objection::Refused(reason)) => Err(refused(reason)),
+            other => other,
+        }
+    }
+}
+
+impl Books for Unheld<'_> {
+    type Reason = Reason;
+    type Owner = Owner;
+
+    fn is_open(&self) -> bool {
+        self.ledger.is_open()
+    }
+
+    fn check_keys(&mut self) -> Result<(), Objection> {
+        if !self.is_open() || self.ledger.unmarked > 0 {
+            let why = if self.is_open() { STILL_READING } else { IS_CLOSED };
+            return Err(Objection::Refused(
+                Reason::new(Cause::LedgerUnavailable, why).at(self.share.moves[0].leg),
+            ));
+        }
+        self.ledger.read_terms(self.session);
+        rules::weigh_keys(self.share.debits().map(|debit| self.check_key(debit)))
+    }
+
+    fn check_mandate(&self) -> Result<(), Reason> {
+        self.session.scope().map(drop)
+    }
+
+    fn check_payers(&self) -> Result<(), Reason> {
+        let lacking =
+            Vec::from_iter(self.share.debits().filter(|it| !self.ledger.accounts.contains(&it.account)));
+        lacking.first().map_or(Ok(()), |it| Err(no_account(it.account).at(it.leg)))
+    }
+
+    fn set_aside(&mut self) -> Result<(), Objection> {
+        let Self { ledger, session, share, is_firm, .. } = self;
+        let scope = session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
+        ledger.check_doubtful(share)?;
+        session.sums = ledger.set_aside(&share.moves, scope, session.sums, *is_firm)?;
+        Ok(())
+    }
+
+    fn is_screened(&self) -> bool {
+        self.ledger.screens(&self.share.moves)
+    }
+
+    fn is_behind_offers(&self) -> bool {
+        self.ledger.is_behind_offers(self.share)
+    }
+}
+
+impl Ledger {
+    /// For a try that it does not hold.
+    pub(super) fn ended_record(&self, name: TryName) -> Record {
+        match self.ended.get(&name).map(|row| unpack(&row)) {
+            Some(Ended { tag: Some(_), end, .. }) => Record::Ended(end),
+            Some(Ended { tag: None, .. }) => Record::Declined,
+            None => Record::Nothing,
+        }
+    }
+
+    pub(super) fn reserve_try(
+        &mut self,
+        session: &mut Session,
+        number: u64,
+        share: Share,
+        timeout_ms: Option<u64>,
+        is_firm: bool,
+        may_wait: bool,
+    ) -> Result<(), Objection> {
+        let (name, is_deal) = ((session.connection.number, number), timeout_ms.is_none());
+        if self.held.contains(&name) {
+            return self.confirm_hold(session, number, is_deal);
+        }
+        if self.has_late_currency()
+            && self.knows_currency_after.get(&name.0).is_none_or(|last| number <= last)
+        {
+            let why = "the ledger has been given a currency; upgrade the escrow, and `connect` it again";
+            return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, why)));
+        }
+        let mut unheld = Unheld { ledger: self, session, number, share: &share, is_deal, is_firm };
+        let Step { effect, answer } = rules::reserve(may_wait, &mut unheld);
+        match effect {
+            Some(Effect::Hold { is_screened }) => {
+                if may_wait && !is_deal {
+                    self.note_offer(name, &share);
+                }
+                self.keep_hold(session, number, share, timeout_ms);
+                if is_screened {
+                    self.put_off_vote(name, timeout_ms);
+                }
+            }
+            Some(Effect::Decline) => self.keep_refund(name, share, None),
+            other => assert!(other.is_none(), "a reserve only holds or declines"),
+        }
+        answer
+    }
+
+    #[cold]
+    fn confirm_hold(&mut self, session: &mut Session, number: u64, is_deal: bool) -> Result<(), Objection> {
+        let name = (session.connection.number, number);
+        let Step { effect, answer } = rules::confirm(is_deal, || self.standing(name));
+        match effect {
+            Some(Effect::Agree) => _ = self.unscreened.remove(&name),
+            Some(Effect::DeclineHold) => {
+                let held = self.hold_named(name);
+                let moves = held.share.moves.clone();
+                self.decline_hold(session, number, held);
+                self.review_funds(&moves);
+            }
+            other => assert!(other.is_none(), "a hold is only agreed to or declined"),
+        }
+        answer
+    }
+
+    pub(super) fn end_try(
+        &mut self,
+        session: &mut Session,
+        number: u64,
+        end: End,
+        tag: [u8; 8],
+        share: Option<Share>,
+    ) -> Result<(), Objection> {
+        let name = (session.connection.number, number);
+        let row = self.held.remove(&name);
+        let record = if row.is_some() { Record::Held } else { self.ended_record(name) };
+        let is_pruned = record == Record::Nothing && self.forgotten.get(&name.0) >= Some(number);
+        let mut unheld = share.as_ref().map(|share| Unheld {
+            ledger: self,
+            session,
+            number,
+            share,
+            is_deal: false,
+            is_firm: false,
+        });
+        let Step { effect, answer } = rules::end(record, end, unheld.as_mut(), is_pruned);
+        match (effect, row, share) {
+            (Some(Effect::End(end)), Some(row), _) => self.end_row(session, number, row, end, tag),
+            (Some(Effect::Refund), None, Some(share)) => self.keep_refund(name, share, Some(tag)),
+            (effect, row, _) => assert!(effect.is_none() && row.is_none(), "an end leaves no hold"),
+        }
+        answer
+    }
+}
