@@ -4,7 +4,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Outcome, Posting, Status, attempt::Try, earlier::EARLIER};
+use super::{Escrow, Label, Outcome, Posting, Status, attempt::Try, migrate::EARLIER};
 use crate::{Cursor, Page, Side, id::Id, resync::weight};
 
 /// A page of settlements ends once they have this many legs, so that reading it fits in a crank.
@@ -52,10 +52,10 @@ impl Found {
 impl Escrow {
     fn show_try(&self, number: u64, attempt: Try) -> Kept {
         let mut status = attempt.status();
-        let is_sound = |ledger: &str| self.is_ready(&self.link(ledger));
+        let is_sound = |ledger: &str| self.is_ready(&self.links.get(ledger));
         status.funded = status.funded
-            && self.may_decide(number)
-            && self.unmarked.get(&number) != Some(false)
+            && self.recovery.may_decide(number)
+            && self.earlier.unmarked.get(&number) != Some(false)
             && attempt.terms.parts.iter().all(|it| is_sound(&it.ledger));
         Kept {
             number,
@@ -72,7 +72,7 @@ impl Escrow {
 
     pub(super) fn look_up(&self, number: u64) -> Option<Kept> {
         let attempt = self.attempt(number).map(|attempt| self.show_try(number, attempt));
-        attempt.or_else(|| self.numbered(number).map(|record| self.show_record(number, record)))
+        attempt.or_else(|| self.earlier.numbered(number).map(|record| self.show_record(number, record)))
     }
 
     pub(super) fn find(&self, id: &str) -> Option<Found> {
@@ -81,7 +81,7 @@ impl Escrow {
 
     pub(super) fn find_by(&self, text: &str, id: &Id, payer: Option<&Side>) -> Option<Found> {
         if payer.is_none()
-            && let Some(record) = self.earlier(text)
+            && let Some(record) = self.earlier.by_id(text)
         {
             return Some(Found::Kept(self.show_record(EARLIER, record)));
         }
@@ -89,9 +89,10 @@ impl Escrow {
         if let Some(kept) = self.look_up(number) {
             return Some(Found::Kept(kept));
         }
-        let (outcome, applied) = self.unusual.get(&number).map_or(Found::USUAL, |(committed, applied)| {
-            (if committed { Outcome::Committed } else { Outcome::Refunded }, applied)
-        });
+        let (outcome, applied) =
+            self.outcomes.unusual.get(&number).map_or(Found::USUAL, |(committed, applied)| {
+                (if committed { Outcome::Committed } else { Outcome::Refunded }, applied)
+            });
         Some(Found::Pruned(Status {
             payer: payer.cloned(),
             ..Status::pruned(text.to_owned(), outcome, applied)
@@ -119,8 +120,8 @@ impl Escrow {
     ) -> Page<Status, Cursor> {
         let (earlier, numbered) = match after {
             Some(Cursor::Number(number)) => (None, number),
-            Some(Cursor::Text(id)) => (Some(self.settlements.iter_after(Some(&id))), EARLIER),
-            None => (Some(self.settlements.iter()), EARLIER),
+            Some(Cursor::Text(id)) => (Some(self.earlier.settlements.iter_after(Some(&id))), EARLIER),
+            None => (Some(self.earlier.settlements.iter()), EARLIER),
         };
         let earlier = earlier.into_iter().flatten().map(|(id, record)| {
             let is_listed_later = self.numbers.contains(&self.key(&id));
@@ -129,8 +130,8 @@ impl Escrow {
                 (!is_listed_later).then(|| self.show_record(EARLIER, record.under(&id))),
             )
         });
-        let mut progress = self.progress();
-        let mut records = self.records.iter_after(Some(&numbered)).peekable();
+        let mut progress = self.earlier.progress();
+        let mut records = self.earlier.records.iter_after(Some(&numbered)).peekable();
         let mut tries = self.tries.iter_after(Some(&numbered)).peekable();
         let numbered = std::iter::from_fn(|| {
             let record = records.next_if(|(number, _)| tries.peek().is_none_or(|(next, _)| number < next));
@@ -143,7 +144,7 @@ impl Escrow {
     }
 
     pub(super) fn list_unfinished(&self, after: Option<u64>, limit: Option<usize>) -> Page<Status, u64> {
-        let open = self.open_tries(after.map_or(0, |after| after.saturating_add(1)));
+        let open = self.open.from(after.map_or(0, |after| after.saturating_add(1)));
         page_of(open.map(|number| (number, self.look_up(number))), limit)
     }
 }

@@ -63,8 +63,11 @@ impl Escrow {
         else {
             bail!("`{id}` is unknown, is decided, or began before version 0.6; see its `status`")
         };
-        ensure!(self.may_decide(number), "the escrow was restored, and has yet to hear how `{id}` stands");
-        self.forget_condition(number);
+        ensure!(
+            self.recovery.may_decide(number),
+            "the escrow was restored, and has yet to hear how `{id}` stands"
+        );
+        self.conditions.forget(number);
         self.revise(this, number, |attempt| attempt.apply(Event::Cancel));
         Ok(())
     }
@@ -77,8 +80,8 @@ impl Escrow {
         id: &str,
         payer: Option<&Side>,
     ) {
-        let when = self.conditions.get(&number).map(super::when::fingerprint);
-        self.forget_condition(number);
+        let when = self.conditions.of(number).map(super::when::fingerprint);
+        self.conditions.forget(number);
         // A firm try may have taken this one's place, with its ID, its client and its condition.
         let is_heir = |heir: &u64| {
             answer.settled().is_none()
@@ -87,7 +90,7 @@ impl Escrow {
         };
         let number =
             self.numbers.get(&Id::of(id).key_of(payer, self.counts.salt)).filter(is_heir).unwrap_or(number);
-        if self.may_decide(number) {
+        if self.recovery.may_decide(number) {
             self.revise(this, number, |attempt| attempt.apply(Event::Cancel));
         }
     }

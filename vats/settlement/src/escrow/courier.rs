@@ -98,7 +98,7 @@ impl Task {
             Self::GoOnFunded(number) => return this.update(|escrow| escrow.go_on_funded(number)),
             Self::Survey => return this.update(Escrow::survey_slice),
             Self::SendRefunds(ledger, from) => {
-                match super::earlier::send_refunds(this, &ledger, from).await {
+                match super::migrate::send_refunds(this, &ledger, from).await {
                     Some(from) => tail!(Escrow::run_errand(this, Self::SendRefunds(ledger, from))),
                     None => return,
                 }
@@ -106,7 +106,7 @@ impl Task {
             Self::Probe(ledger, pause_ms) => {
                 sleep(Duration::from_millis(pause_ms)).await;
                 let refusal =
-                    this.read(|escrow| Escrow::probe(&escrow.link(&ledger), &ledger, None)).await.err();
+                    this.read(|escrow| Escrow::probe(&escrow.links.get(&ledger), &ledger, None)).await.err();
                 if this.update(|escrow| escrow.note_probe(this, &ledger, refusal.as_ref())) {
                     tail!(Escrow::run_errand(this, Self::Probe(ledger, LONGEST_PAUSE_MS.min(2 * pause_ms))));
                 }
@@ -129,7 +129,7 @@ impl Task {
             }
             Self::EndStrays => return,
             Self::SayFunded(number, logged_in) => {
-                match super::unmarked::say_funded(this, number, logged_in).await {
+                match super::migrate::unmarked::say_funded(this, number, logged_in).await {
                     Some(logged_in) => tail!(Escrow::run_errand(this, Self::SayFunded(number, logged_in))),
                     None => return,
                 }

@@ -6,10 +6,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{
-    Escrow,
-    when::{Unread, fingerprint},
-};
+use super::when::{Unread, fingerprint};
 
 const COHORT: u64 = 50;
 
@@ -32,25 +29,41 @@ impl Gate {
     }
 }
 
-impl Escrow {
+/// What deals wait for.
+#[section]
+#[derive(Default)]
+pub(super) struct Conditions {
+    /// The `when` of each try that has yet to act on it.
+    #[map(name = "conditions")]
+    whens: Map<u64, Promise>,
+    /// By the fingerprint of their `when`.
+    #[map(name = "crowds")]
+    crowds: Map<u64, Crowd>,
+}
+
+impl Conditions {
     /// Notes a try's condition. Returns what its call is to wait for first, which may also fail while that is still open.
-    pub(super) fn keep_condition(&mut self, number: u64, when: Promise) -> Promise {
+    pub fn keep(&mut self, number: u64, when: Promise) -> Promise {
         let key = fingerprint(when);
         let mut crowd = self.crowds.get(&key).unwrap_or(Crowd { waiting: 0, joined: 0, gate: when });
         if crowd.joined > 0 && crowd.joined.is_multiple_of(COHORT) {
             crowd.gate = Ref::new(Gate {}).open_after(crowd.gate).cast();
         }
-        crowd.waiting += u64::from(!self.conditions.contains(&number));
+        crowd.waiting += u64::from(!self.whens.contains(&number));
         crowd.joined += 1;
         self.crowds.insert(&key, &crowd);
-        self.conditions.insert(&number, &when);
+        self.whens.insert(&number, &when);
         crowd.gate
     }
 
-    pub(super) fn forget_condition(&mut self, number: u64) {
-        let Some(key) = self.conditions.remove(&number).map(fingerprint) else { return };
+    pub fn forget(&mut self, number: u64) {
+        let Some(key) = self.whens.remove(&number).map(fingerprint) else { return };
         if let Some(crowd @ Crowd { waiting: 2.., .. }) = self.crowds.remove(&key) {
             self.crowds.insert(&key, &Crowd { waiting: crowd.waiting - 1, ..crowd });
         }
+    }
+
+    pub fn of(&self, number: u64) -> Option<Promise> {
+        self.whens.get(&number)
     }
 }

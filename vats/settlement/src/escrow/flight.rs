@@ -300,14 +300,14 @@ impl Escrow {
             is_vote: true,
             parts: vec![(number, part)],
         };
-        (message, self.link(ledger).door().vote(ledger, number))
+        (message, self.links.get(ledger).door().vote(ledger, number))
     }
 
     /// Carries a flight on. While it has more answers to come, its ends wait for the end of the commit group, to share messages.
     pub(super) fn land(&mut self, this: Ref<Self>, flight: &Flight) -> Option<Flight> {
         let (mut round, mut aloft) = self.read_answers(this, flight, Vec::new());
         self.note_votes(&round);
-        if flight.is_joint || aloft.earlier.is_empty() && self.needs_no_company(&round) {
+        if flight.is_joint || aloft.earlier.is_empty() && self.queue.needs_no_company(&round) {
             aloft.sent = self.post(this, &mut round, None).0;
         } else {
             self.gather(this, &round);
@@ -329,7 +329,7 @@ impl Escrow {
     pub(super) fn land_alone(&mut self, this: Ref<Self>, number: u64, flight: &Flight) -> Next {
         let (mut round, mut aloft) = self.read_answers(this, flight, vec![number]);
         self.note_votes(&round);
-        if self.may_decide(number) {
+        if self.recovery.may_decide(number) {
             aloft.sent = self.post(this, &mut round, None).0;
         }
         self.go_on_alone(this, number, round, aloft, true)
@@ -402,7 +402,7 @@ impl Escrow {
             count <= 1,
             "{count} settlements share this call; give the ID of one to the escrow's `cancel`"
         );
-        for it in round.iter_mut().filter(|it| self.may_decide(it.number)) {
+        for it in round.iter_mut().filter(|it| self.recovery.may_decide(it.number)) {
             it.attempt.timing(Moment::now(), |attempt| attempt.apply(Event::Cancel));
         }
         self.advance(&mut round);

@@ -23,12 +23,13 @@ impl Escrow {
             !through.is_filtered(),
             "this cursor's filter may have left outcomes out; export them with no filter, and give that cursor"
         );
-        let (pruned, wanted) = (self.feed.pruned(), self.feed.start(&self.outcomes, Some(through))?);
+        let (pruned, wanted) =
+            (self.outcomes.feed.pruned(), self.outcomes.feed.start(&self.outcomes.rows, Some(through))?);
         if let Some(answer) = self.party().read(|party| party.put_off_pruning(pruned, wanted))? {
             return Ok(answer);
         }
-        let pruned = self.feed.prune(&mut self.outcomes, through, |_, (number, decided)| {
-            self.exported.insert(&(decided.0, number), &());
+        let pruned = self.outcomes.feed.prune(&mut self.outcomes.rows, through, |_, (number, decided)| {
+            self.outcomes.exported.insert(&(decided.0, number), &());
             Ok(())
         })?;
         Ok(Pruned { done: self.forget_slice() && pruned.done, ..pruned })
@@ -40,21 +41,21 @@ impl Escrow {
             return true;
         }
         let (horizon, mut room) = (self.retention.horizon(&mut self.clocks), 4 * SLICE_ROWS);
-        let due = self.exported.iter().map_while(|(key, ())| (key.0 <= horizon).then_some(key));
+        let due = self.outcomes.exported.iter().map_while(|(key, ())| (key.0 <= horizon).then_some(key));
         for key @ (_, number) in Vec::from_iter(due.take(2 * SLICE_ROWS + 1)) {
             if room == 0 {
                 return false;
             }
-            self.exported.remove(&key);
+            self.outcomes.exported.remove(&key);
             let kept = self.look_up(number).expect("a settlement is kept until now");
             room = room.saturating_sub(crate::resync::weight(kept.legs.len(), kept.bytes).max(2));
             if kept.is_finished && !self.may_be_booked(number) {
                 self.delete(kept, horizon);
             } else {
-                self.exported.insert(&(horizon + RESPITE, number), &());
+                self.outcomes.exported.insert(&(horizon + RESPITE, number), &());
             }
         }
-        self.forget_file(horizon)
+        self.files.forget_one(horizon)
     }
 
     fn delete(
@@ -70,7 +71,7 @@ impl Escrow {
         if self.retention.forget(&id, horizon) {
             self.numbers.remove(&id.key_of(payer.as_ref(), self.counts.salt));
         } else if (outcome, applied) != Found::USUAL {
-            self.unusual.insert(&number, &(outcome == Outcome::Committed, applied));
+            self.outcomes.unusual.insert(&number, &(outcome == Outcome::Committed, applied));
         }
     }
 }

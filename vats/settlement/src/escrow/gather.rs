@@ -68,9 +68,20 @@ impl Load {
     }
 }
 
-impl Escrow {
+/// The tries that wait to share messages.
+#[section]
+#[derive(Default)]
+#[serde(transparent)]
+pub(super) struct Queue {
+    gathering: Gathering,
+    /// Runs of tries that wait for the end of the commit group: the first, and how many.
+    #[map(name = "queue")]
+    runs: Map<u64, u32>,
+}
+
+impl Queue {
     /// Whether a new try is to wait for others. If not, its reserves must be sent now.
-    pub(super) fn has_company(&mut self, attempt: &Try) -> bool {
+    pub fn has_company(&mut self, attempt: &Try) -> bool {
         let (bits, now, gathering) = (ledger_bits(attempt), Moment::now(), &mut self.gathering);
         if now > gathering.warm_until {
             (gathering.warm, gathering.warm_until) = (0, now + TRUST);
@@ -80,23 +91,8 @@ impl Escrow {
         has_company
     }
 
-    /// For a try that has company. It fails if a link that has taken no reserve lately would refuse one.
-    pub(super) fn check_cold_links(&mut self, attempt: &Try, links: &[Link]) -> Result<()> {
-        let (warm, span_ms) = (self.gathering.warm, (!attempt.has_when).then_some(attempt.terms.timeout_ms));
-        for (part, link) in attempt.terms.parts.iter().zip(links) {
-            let is_cold =
-                warm & ledger_bit(part.ledger.as_bytes()) == 0 || Moment::now() > link.probed + TRUST;
-            if link.is_remote && link.flow == Flow::Open && is_cold {
-                Self::probe(link, &part.ledger, span_ms).settled().transpose()?;
-                self.gathering.warm |= ledger_bit(part.ledger.as_bytes());
-                self.keep_link(&part.ledger, &Link { probed: Moment::now(), ..self.link(&part.ledger) });
-            }
-        }
-        Ok(())
-    }
-
     /// Whether these tries fill messages by themselves, and would overtake no reserve in the queue.
-    pub(super) fn needs_no_company(&self, round: &Round) -> bool {
+    pub fn needs_no_company(&self, round: &Round) -> bool {
         let ledgers = || round.iter().fold(0, |bits, it| bits | ledger_bits(&it.attempt));
         let overtakes =
             |it: &InHand| it.attempt.end().is_none() && ledger_bits(&it.attempt) & self.gathering.queued != 0;
@@ -105,24 +101,7 @@ impl Escrow {
             && !round.iter().any(overtakes)
     }
 
-    /// A client that waits for each answer has no company.
-    pub(super) fn note_votes(&mut self, round: &Round) {
-        if round.last().is_some_and(|it| it.number == self.counts.admitted) && round.len() == 1 {
-            self.gathering.warm = 0;
-        }
-    }
-
-    /// Queues the tries that owe a message.
-    pub(super) fn gather(&mut self, this: Ref<Self>, round: &Round) {
-        for InHand { number, attempt } in round.iter().filter(|it| it.attempt.owes_anything()) {
-            if attempt.end().is_none() {
-                self.gathering.queued |= ledger_bits(attempt);
-            }
-            self.enqueue(this, *number);
-        }
-    }
-
-    pub(super) fn enqueue(&mut self, this: Ref<Self>, number: u64) {
+    pub fn push(&mut self, this: Ref<Escrow>, number: u64) {
         let Gathering { first, count, .. } = self.gathering;
         if count == 0 {
             this.wake_at_group_end();
@@ -136,25 +115,61 @@ impl Escrow {
     }
 
     fn keep_run(&mut self, first: u64, count: u32) {
-        self.queue.insert(&first, &self.queue.get(&first).unwrap_or(0).max(count));
+        self.runs.insert(&first, &self.runs.get(&first).unwrap_or(0).max(count));
         self.gathering.has_more = true;
     }
 
     /// The oldest run.
     fn take_run(&mut self) -> Option<(u64, u32)> {
-        let kept = self.gathering.has_more.then(|| self.queue.iter().next()).flatten();
+        let kept = self.gathering.has_more.then(|| self.runs.iter().next()).flatten();
         self.gathering.has_more = kept.is_some();
-        kept.inspect(|(first, _)| _ = self.queue.remove(first))
+        kept.inspect(|(first, _)| _ = self.runs.remove(first))
             .or_else(|| Some((self.gathering.first, std::mem::take(&mut self.gathering.count))))
             .filter(|(_, count)| *count > 0)
+    }
+}
+
+impl Escrow {
+    /// For a try that has company. It fails if a link that has taken no reserve lately would refuse one.
+    pub(super) fn check_cold_links(&mut self, attempt: &Try, links: &[Link]) -> Result<()> {
+        let (warm, span_ms) =
+            (self.queue.gathering.warm, (!attempt.has_when).then_some(attempt.terms.timeout_ms));
+        for (part, link) in attempt.terms.parts.iter().zip(links) {
+            let is_cold =
+                warm & ledger_bit(part.ledger.as_bytes()) == 0 || Moment::now() > link.probed + TRUST;
+            if link.is_remote && link.flow == Flow::Open && is_cold {
+                Self::probe(link, &part.ledger, span_ms).settled().transpose()?;
+                self.queue.gathering.warm |= ledger_bit(part.ledger.as_bytes());
+                self.links
+                    .keep(&part.ledger, &Link { probed: Moment::now(), ..self.links.get(&part.ledger) });
+            }
+        }
+        Ok(())
+    }
+
+    /// A client that waits for each answer has no company.
+    pub(super) fn note_votes(&mut self, round: &Round) {
+        if round.last().is_some_and(|it| it.number == self.counts.admitted) && round.len() == 1 {
+            self.queue.gathering.warm = 0;
+        }
+    }
+
+    /// Queues the tries that owe a message.
+    pub(super) fn gather(&mut self, this: Ref<Self>, round: &Round) {
+        for InHand { number, attempt } in round.iter().filter(|it| it.attempt.owes_anything()) {
+            if attempt.end().is_none() {
+                self.queue.gathering.queued |= ledger_bits(attempt);
+            }
+            self.queue.push(this, *number);
+        }
     }
 
     /// Sends what has been gathered, or the oldest of it.
     pub(super) fn flush(&mut self, this: Ref<Self>) -> Option<Flight> {
         let (mut load, mut is_empty) = (Load::default(), true);
-        while is_empty && let Some((first, count)) = self.take_run() {
+        while is_empty && let Some((first, count)) = self.queue.take_run() {
             if let Some(taken) = (0..count).find(|nth| !load.add(self.in_hand(first + u64::from(*nth)))) {
-                self.keep_run(first + u64::from(taken), count - taken);
+                self.queue.keep_run(first + u64::from(taken), count - taken);
                 Courier::spawn(this, Task::Flush);
                 is_empty = false;
             }
@@ -165,10 +180,10 @@ impl Escrow {
             round.dedup_by_key(|it| it.number);
         }
         if is_empty {
-            self.gathering.queued = 0;
+            self.queue.gathering.queued = 0;
         }
         if round.len() == 1 {
-            self.gathering.warm = 0;
+            self.queue.gathering.warm = 0;
         }
         self.begin_search(this, &mut round);
         self.launch(this, round, None)
@@ -181,7 +196,7 @@ impl Escrow {
         mut round: Round,
         draining: Option<&str>,
     ) -> Option<Flight> {
-        round.retain(|it| self.may_decide(it.number));
+        round.retain(|it| self.recovery.may_decide(it.number));
         self.advance(&mut round);
         let (sent, _) = self.post(this, &mut round, draining);
         self.put_down(&mut round);

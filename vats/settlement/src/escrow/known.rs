@@ -6,7 +6,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Escrow, Outcome, PATIENCE, Posting, Settlement, Status,
     book::Found,
-    earlier::Inquiry,
+    migrate::Inquiry,
     when::{Unread, fingerprint},
 };
 

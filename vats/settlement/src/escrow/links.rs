@@ -86,21 +86,91 @@ pub(super) fn unavailable(ledger: &str) -> Error {
     ))
 }
 
-impl Escrow {
-    pub(super) fn find_link(&self, ledger: &str) -> Option<Link> {
-        let row = self.links.get(ledger)?;
+/// The way to each ledger, and what is owed there.
+#[section]
+#[derive(Default)]
+pub(super) struct Links {
+    #[map(name = "links")]
+    rows: Map<String, Bytes>,
+    /// The tries that wait for each link.
+    #[map(name = "owed")]
+    owed: Map<(String, u64), ()>,
+    /// When each crowded ledger's holds may next be looked through.
+    #[map(name = "sweeps")]
+    sweeps: Map<String, Moment>,
+}
+
+impl Links {
+    pub fn find(&self, ledger: &str) -> Option<Link> {
+        let row = self.rows.get(ledger)?;
         let (link, rest) = postcard::take_from_bytes(&row).expect("this vat packed it");
         Some(if rest.is_empty() { link } else { Link { probed: unpack(rest), ..link } })
     }
 
-    pub(super) fn link(&self, ledger: &str) -> Link {
-        self.find_link(ledger).expect("a link is never removed")
+    pub fn get(&self, ledger: &str) -> Link {
+        self.find(ledger).expect("a link is never removed")
     }
 
-    pub(super) fn keep_link(&mut self, ledger: &str, link: &Link) {
-        self.links.insert(ledger, &pack(&(link, link.probed)));
+    pub fn keep(&mut self, ledger: &str, link: &Link) {
+        self.rows.insert(ledger, &pack(&(link, link.probed)));
     }
 
+    pub fn owe(&mut self, ledger: &str, number: u64) {
+        self.owed.insert(&(ledger.to_owned(), number), &());
+    }
+
+    pub fn check_address(&self, name: &str, address: &str) -> Result<bool, String> {
+        match self.find(name).map(|link| link.address).filter(|it| !it.is_empty()) {
+            Some(other) if other != address => {
+                Err(format!("the name `{name}` belongs to the ledger at {other}"))
+            }
+            known => Ok(known.is_some()),
+        }
+    }
+
+    pub fn contains(&self, ledger: &str) -> bool {
+        self.rows.contains(ledger)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        self.rows.iter().map(|(name, _)| name)
+    }
+
+    pub fn after(&self, name: Option<&String>) -> impl Iterator<Item = (String, Link)> + use<'_> {
+        self.rows.iter_after(name).map(|(name, row)| (name, unpack(&row)))
+    }
+
+    /// From this name on, and round again.
+    pub fn round_from(&self, first: &String) -> impl Iterator<Item = (String, Link)> {
+        let earlier = self.rows.iter().take_while(move |(name, _)| name < first);
+        self.rows.iter_from(first).chain(earlier).map(|(name, row)| (name, unpack(&row)))
+    }
+
+    pub fn is_owed(&self, ledger: &str, number: u64) -> bool {
+        self.owed.contains(&(ledger.to_owned(), number))
+    }
+
+    pub fn clear_owed(&mut self, ledger: &str, number: u64) {
+        self.owed.remove(&(ledger.to_owned(), number));
+    }
+
+    /// In order. No try has the number zero.
+    pub fn owed_after(&self, ledger: &str, after: u64) -> impl Iterator<Item = u64> {
+        let owed = self.owed.iter_after(Some(&(ledger.to_owned(), after)));
+        owed.map_while(move |((its, number), ())| (its == ledger).then_some(number))
+    }
+
+    /// Returns false if the last was too recent.
+    pub fn begin_sweep(&mut self, crowded: &str, pause: Duration) -> bool {
+        let is_due = self.sweeps.get(crowded).is_none_or(|next| Moment::now() >= next);
+        if is_due {
+            self.sweeps.insert(crowded, &(Moment::now() + pause));
+        }
+        is_due
+    }
+}
+
+impl Escrow {
     /// Whether anything may be sent there, now or once there is room.
     pub(super) fn is_ready(&self, link: &Link) -> bool {
         !matches!(link.flow, Flow::Failing | Flow::Unmet) && link.met_in == incarnation()
@@ -108,23 +178,23 @@ impl Escrow {
 
     /// For a ledger that may lack what it was sent. It pauses first, since one that fails may go on failing.
     pub(super) fn resync(&mut self, ledger: &str) {
-        let link = self.link(ledger);
+        let link = self.links.get(ledger);
         if self.is_ready(&link) && link.flow != Flow::Meeting {
             self.begin_session(ledger, link, 3);
         }
     }
 
     pub(super) fn stall(&mut self, this: Ref<Self>, ledger: &str) {
-        let link = self.link(ledger);
+        let link = self.links.get(ledger);
         if matches!(link.flow, Flow::Open | Flow::Draining) {
             Courier::spawn(this, Task::Probe(ledger.to_owned(), FIRST_PAUSE_MS));
-            self.keep_link(ledger, &Link { flow: Flow::Stalled, ..link });
+            self.links.keep(ledger, &Link { flow: Flow::Stalled, ..link });
         }
     }
 
     /// Acts on the answer to a probe. Returns whether the link is still stalled.
     pub(super) fn note_probe(&mut self, this: Ref<Self>, ledger: &str, refusal: Option<&Error>) -> bool {
-        let link = self.link(ledger);
+        let link = self.links.get(ledger);
         match refusal {
             _ if link.flow != Flow::Stalled || !self.is_ready(&link) => {}
             Some(error) if error.is_backpressure() => return true,
@@ -132,10 +202,6 @@ impl Escrow {
             None => self.resume(this, ledger),
         }
         false
-    }
-
-    pub(super) fn owe(&mut self, ledger: &str, number: u64) {
-        self.owed.insert(&(ledger.to_owned(), number), &());
     }
 
     /// An empty batch, which shows whether the link has room and the ledger serves.
@@ -148,8 +214,9 @@ impl Escrow {
 
     /// Begins to send what is owed.
     pub(super) fn resume(&mut self, this: Ref<Self>, ledger: &str) {
-        let flow = if self.owed_to(ledger).next().is_some() { Flow::Draining } else { Flow::Open };
-        self.keep_link(ledger, &Link { flow, ..self.link(ledger) });
+        let flow =
+            if self.links.owed_after(ledger, 0).next().is_some() { Flow::Draining } else { Flow::Open };
+        self.links.keep(ledger, &Link { flow, ..self.links.get(ledger) });
         if flow == Flow::Draining {
             Courier::spawn(this, Task::Drain(ledger.to_owned()));
         } else {
@@ -157,23 +224,18 @@ impl Escrow {
         }
     }
 
-    fn owed_to(&self, ledger: &str) -> impl Iterator<Item = u64> {
-        let owed = self.owed.iter_from(&(ledger.to_owned(), 0));
-        owed.map_while(move |((its, number), ())| (its == ledger).then_some(number))
-    }
-
     /// Sends the oldest of what is owed, and has another call go on. A link that could not be met refuses it instead.
     pub(super) fn drain(&mut self, this: Ref<Self>, ledger: &str) -> Option<Flight> {
-        let link = self.link(ledger);
+        let link = self.links.get(ledger);
         if !matches!(link.flow, Flow::Draining if self.is_ready(&link)) && link.flow != Flow::Unmet {
             return None;
         }
         let mut load = Load::default();
         let taken: Vec<_> =
-            self.owed_to(ledger).take_while(|number| load.add(self.in_hand(*number))).collect();
+            self.links.owed_after(ledger, 0).take_while(|number| load.add(self.in_hand(*number))).collect();
         let flight = self.launch(this, load.round, Some(ledger));
-        if self.link(ledger).flow == link.flow {
-            taken.iter().for_each(|number| _ = self.owed.remove(&(ledger.to_owned(), *number)));
+        if self.links.get(ledger).flow == link.flow {
+            taken.iter().for_each(|number| self.links.clear_owed(ledger, *number));
             match link.flow {
                 Flow::Draining => self.resume(this, ledger),
                 _ if taken.is_empty() => {}

@@ -38,7 +38,8 @@ impl Escrow {
         is_agreed: bool,
     ) -> Next {
         let number = lone.number;
-        let is_usual = is_agreed && lone.history == self.epoch.history && self.may_decide(number);
+        let is_usual =
+            is_agreed && self.recovery.is_current(lone.history) && self.recovery.may_decide(number);
         let mut round = Vec::from_iter(is_usual.then(|| self.in_hand(number)).flatten());
         let Some(attempt) =
             round.first_mut().map(|it| &mut it.attempt).filter(|it| it.parts().iter().all(|it| it.is_sent))
@@ -76,7 +77,7 @@ impl Escrow {
         if let Some(attempt) = self.attempt(number) {
             for (part, answer) in answers.iter().enumerate() {
                 let ledger = attempt.ledger(part).to_owned();
-                let (is_remote, parts) = (self.link(&ledger).is_remote, vec![(number, part)]);
+                let (is_remote, parts) = (self.links.get(&ledger).is_remote, vec![(number, part)]);
                 sent.push((Message { ledger, is_remote, is_vote: false, parts }, answer.cast()));
             }
             timeouts.extend(attempt.deadline().map(|due| (number, due)));

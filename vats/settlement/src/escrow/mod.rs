@@ -1,8 +1,9 @@
 //! The escrow vat.
 //!
 //! Each settlement that it takes is a [try](attempt), which is one row. Messages to ledgers are [posted](post) for many tries
-//! at once, and a [flight] waits for their answers. A try ends once. From then on the escrow never changes its mind, and
-//! repeats the end until each ledger has confirmed it.
+//! at once, and a [flight] waits for their answers. The [rules](vatkeep_settlement_core::escrow) of a try are not here.
+//!
+//! The root is divided into sections, each with its own maps. A method of [`Escrow`] is for what needs several.
 
 mod attempt;
 mod book;
@@ -10,16 +11,15 @@ mod calls;
 mod connections;
 mod courier;
 mod crowds;
-mod earlier;
 mod evidence;
 mod files;
 mod flight;
 mod forget;
 mod gather;
 mod known;
-mod left_inside;
 mod links;
 mod lone;
+mod migrate;
 mod names;
 mod open;
 mod outcomes;
@@ -36,37 +36,39 @@ mod settle;
 mod tellers;
 mod terms;
 mod unbacked;
-mod unmarked;
 mod when;
 mod witnessed;
 mod witnesses;
 
-use connections::{Asker, Connected, Shown};
+use connections::{Asker, Connected, Connections};
 pub use connections::{Connection, Unconnected};
 pub use courier::Courier;
 use courier::Task;
-use crowds::Crowd;
+use crowds::Conditions;
 pub use crowds::Gate;
-pub use earlier::{Closer, Lookout};
-use earlier::{EarlierRecord, LegId, Record, Restores, Run, Waiting};
 pub use evidence::{Evidence, SlowAnswer};
+use files::Files;
 pub use files::{File, FileStatus, ItemOutcome, Payer, Payment, PaymentFile};
 use flight::Flight;
-use gather::Gathering;
+use gather::Queue;
+use links::Links;
 use lone::Lone;
-use open::Newest;
-use outcomes::Announcement;
+pub use migrate::{Closer, Lookout};
+use migrate::{Earlier, LegId, Restores, Run};
+use open::OpenTries;
+use outcomes::Outcomes;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
-use recovery::{Act, Epoch};
+use payees::Payees;
+use recovery::{Act, BookIndex, Restoration};
 pub use recovery::{CONDITIONS_GRANT, EscrowAgent, EscrowAgentCalls};
-use routes::Split;
+use routes::Splits;
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use vatkeep_sdk::{Eventual, prelude::*};
+use witnesses::Witnessing;
 
 use crate::{
     Accounts, Cursor, Decision, Drift, Hold, Mandate, PATIENCE, Page, Pruned, Side, check_note,
-    feed::Feed,
     id::{Id, IdKey},
     is_default,
     party::{self, Notes, Party, Recovery, Role, recorded},
@@ -88,35 +90,21 @@ pub struct Escrow {
     numbers: Map<IdKey, u64>,
     #[map(name = "tries")]
     tries: Map<u64, Bytes>,
-    /// The tries that have yet to finish, 64 to a row, but for the `newest`.
-    #[map(name = "open")]
-    open: Map<u64, u64>,
     /// For each try whose client's call is not its flight.
     #[map(name = "replies")]
     replies: Map<u64, Resolver<Status>>,
-    /// The `when` of each try that has yet to act on it.
-    #[map(name = "conditions")]
-    conditions: Map<u64, Promise>,
-    /// By the fingerprint of their `when`.
-    #[map(name = "crowds")]
-    crowds: Map<u64, Crowd>,
-    #[map(name = "files")]
-    files: Map<String, Ref<File>>,
-    #[map(name = "done_files")]
-    done_files: Map<(Time, String), ()>,
-    #[map(name = "splits")]
-    splits: Map<String, Split>,
+    #[section]
+    #[serde(skip)]
+    conditions: Conditions,
+    #[section]
+    #[serde(skip)]
+    files: Files,
     /// The fingerprints of the tellers that debit no split-off account.
     #[map(name = "home_tellers")]
     home_tellers: Map<u64, ()>,
-    /// Runs of tries that wait for the end of the commit group: the first, and how many.
-    #[map(name = "queue")]
-    queue: Map<u64, u32>,
-    #[map(name = "links")]
-    links: Map<String, Bytes>,
-    /// The tries that wait for each link.
-    #[map(name = "owed")]
-    owed: Map<(String, u64), ()>,
+    #[section]
+    #[serde(skip)]
+    links: Links,
     #[map(name = "clocks")]
     clocks: Map<u8, crate::retention::Lead>,
     #[map(name = "secrets")]
@@ -124,126 +112,48 @@ pub struct Escrow {
     /// One row. Every crank reads the root, and few need these.
     #[map(name = "helpers")]
     helpers: Map<u8, recovery::Helpers>,
-    /// The tries that wait for their ledgers' reports, since a restore.
-    #[map(name = "unjudged")]
-    unjudged: Map<u64, ()>,
-    /// The open deals that a recovery has found undecided, and in which history.
-    #[map(name = "found_undecided")]
-    found_undecided: Map<u64, u64>,
-    /// The ends that the log has given back, until their deals are judged.
-    #[map(name = "logged_ends")]
-    logged_ends: Map<u64, Bytes>,
-    /// The [deals of version 0.6](unmarked), and whether each may be called funded yet.
-    #[map(name = "unmarked")]
-    unmarked: Map<u64, bool>,
-    /// The row 0, unless version 0.6 was the last to run it, and [another](left_inside::SOUGHT) unless 0.7 was.
-    #[map(name = "has_witnesses")]
-    has_witnesses: Map<u8, ()>,
-    /// One row, once it has [sought a witness](recruiting) among the members.
-    #[map(name = "recruited_at")]
-    recruited_at: Map<u8, Moment>,
-    /// By how many milliseconds each ledger's wall clock was known to be ahead, at its last greeting.
-    #[map(name = "leads")]
-    leads: Map<String, i64>,
-    /// The ledgers that were [lost together with it](recovery::joint), until its operator has seen that.
-    #[map(name = "joint_losses")]
-    joint_losses: Map<String, ()>,
-    /// Each ledger's gap, until all have reported. One that has may yet be given more, which a backup would lack.
-    #[map(name = "gaps")]
-    gaps: Map<String, u64>,
-    /// The ledgers that have asked for a book, until they have had a whole one.
-    #[map(name = "owed_books")]
-    owed_books: Map<String, ()>,
-    /// Those that were connected after `gone`, until the holds that they kept have been ended.
-    #[map(name = "returned")]
-    returned: Map<String, ()>,
-    /// By the log, each of these had confirmed every earlier try when it was gone.
-    #[map(name = "confirmed_before")]
-    confirmed_before: Map<String, u64>,
-    /// What ledgers have reported of tries whose terms have not come.
-    #[map(name = "strays")]
-    strays: Map<(u64, String), Bytes>,
-    /// The ledgers that have a try in each span of numbers.
-    #[map(name = "spans")]
-    spans: Map<(u64, String), ()>,
-    /// The latest try at each ledger that has been pruned.
-    #[map(name = "forgotten")]
-    forgotten: Map<String, u64>,
-    outcomes: Map<u64, Announcement>,
-    /// The settlements whose outcome's row has been pruned, by when they were decided.
-    #[map(name = "exported")]
-    exported: Map<(Time, u64), ()>,
-    /// Whether a pruned settlement was committed, and whether applied, unless it was both.
-    unusual: Map<u64, (bool, bool)>,
-    ledgers: Map<String, Connected>,
-    /// The ledger that each known number stands for.
-    names: Map<u64, String>,
-    /// The names under which each mandate is connected, in order.
-    #[map(name = "connected_as")]
-    connected_as: Map<Ref<Mandate>, Vec<String>>,
-    /// The latest `join` under each name, unless that has been disconnected since.
-    #[map(name = "shown")]
-    shown: Map<String, Shown>,
-    /// The names that have been disconnected, whether or not they were connected.
-    #[map(name = "barred")]
-    barred: Map<String, ()>,
-    /// When each crowded ledger's holds may next be looked through.
-    #[map(name = "sweeps")]
-    sweeps: Map<String, Moment>,
-    /// What desks' `payee` has given, by name, and then the root's. Version 0.6 gave both the first.
-    #[map(name = "payees")]
-    payees: Map<String, Ref<Teller>>,
-    #[map(name = "own_payees")]
-    own_payees: Map<String, Ref<Teller>>,
-    /// This and the other maps below have only what began before version 0.6.
-    records: Map<u64, Record>,
-    progress: Map<u64, u64>,
-    /// Version 0.3's records, by ID.
-    settlements: Map<String, EarlierRecord>,
-    doubts: Map<LegId, (Doubt, Promise<Ref<Hold>>)>,
-    resolutions: Map<LegId, LegResolution>,
-    /// The call that waits for room at each ledger that has refused one, by its number.
-    rooms: Map<u64, Promise<()>>,
-    waiting: Map<u64, Waiting>,
-    /// The last commit at each ledger that has been pruned: when it was submitted, and its share.
-    #[map(name = "pruned_records")]
-    pruned_records: Map<String, (Option<Time>, Bytes)>,
-    /// One row, once the [survey](earlier::survey) has begun, and then the names that it has found.
-    #[map(name = "survey")]
-    survey: Map<u8, earlier::Survey>,
-    #[map(name = "former_names")]
-    former_names: Map<String, ()>,
-    /// The share of each refund that its payer's ledger has yet to be told of.
-    #[map(name = "unkept_refunds")]
-    unkept_refunds: Map<(String, u64), Bytes>,
+    #[section]
+    #[serde(skip)]
+    books: BookIndex,
+    #[section]
+    #[serde(skip)]
+    connections: Connections,
     /// What ledgers' statements call it.
     #[serde(default)]
     name: String,
     #[serde(default)]
     counts: Counts,
-    #[serde(default)]
-    feed: Feed,
-    #[serde(default, skip_serializing_if = "is_default")]
-    has_earlier: bool,
+    #[section]
+    #[serde(default, rename = "feed")]
+    outcomes: Outcomes,
+    #[section]
+    #[serde(default, skip_serializing_if = "Earlier::is_unused", rename = "has_earlier")]
+    earlier: Earlier,
     #[serde(default, skip_serializing_if = "is_default")]
     restores: Restores,
+    #[section]
     #[serde(default, rename = "epoch")]
-    epoch: Epoch,
+    recovery: Restoration,
+    #[section]
     #[serde(default, rename = "newest")]
-    newest: Newest,
+    open: OpenTries,
+    #[section]
     #[serde(default, rename = "gathering")]
-    gathering: Gathering,
+    queue: Queue,
     #[serde(default, rename = "retention", skip_serializing_if = "is_default")]
     retention: Retention,
     /// A version before 0.6 has run it, or a ledger that it has connected.
     #[serde(default, rename = "has_old_ledger", skip_serializing_if = "is_default")]
     has_old_ledger: bool,
-    #[serde(default, rename = "pays_by_name", skip_serializing_if = "is_default")]
-    pays_by_name: bool,
-    #[serde(default, rename = "has_splits", skip_serializing_if = "is_default")]
-    has_splits: bool,
-    #[serde(default, rename = "witnesses", skip_serializing_if = "is_default")]
-    witnesses: witnesses::Witnesses,
+    #[section]
+    #[serde(default, rename = "pays_by_name", skip_serializing_if = "Payees::is_off")]
+    payees: Payees,
+    #[section]
+    #[serde(default, rename = "has_splits", skip_serializing_if = "Splits::is_unused")]
+    splits: Splits,
+    #[section]
+    #[serde(default, rename = "witnesses", skip_serializing_if = "Witnessing::is_unused")]
+    witnesses: Witnessing,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -272,75 +182,32 @@ impl Escrow {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
             tries: Map::new(),
-            open: Map::new(),
             replies: Map::new(),
-            conditions: Map::new(),
-            crowds: Map::new(),
-            files: Map::new(),
-            done_files: Map::new(),
-            splits: Map::new(),
+            conditions: Conditions::default(),
+            files: Files::default(),
             home_tellers: Map::new(),
-            queue: Map::new(),
-            links: Map::new(),
-            owed: Map::new(),
+            links: Links::default(),
             clocks: Map::new(),
             secrets: Map::new(),
             helpers: Map::new(),
-            unjudged: Map::new(),
-            found_undecided: Map::new(),
-            logged_ends: Map::new(),
-            unmarked: Map::new(),
-            has_witnesses: Map::new(),
-            recruited_at: Map::new(),
-            leads: Map::new(),
-            joint_losses: Map::new(),
-            gaps: Map::new(),
-            owed_books: Map::new(),
-            returned: Map::new(),
-            confirmed_before: Map::new(),
-            strays: Map::new(),
-            spans: Map::new(),
-            forgotten: Map::new(),
-            outcomes: Map::new(),
-
-            exported: Map::new(),
-            unusual: Map::new(),
-            ledgers: Map::new(),
-            names: Map::new(),
-            connected_as: Map::new(),
-            payees: Map::new(),
-            own_payees: Map::new(),
-            shown: Map::new(),
-            barred: Map::new(),
-            sweeps: Map::new(),
-            records: Map::new(),
-            progress: Map::new(),
-            settlements: Map::new(),
-            doubts: Map::new(),
-            resolutions: Map::new(),
-            rooms: Map::new(),
-            waiting: Map::new(),
-            pruned_records: Map::new(),
-            survey: Map::new(),
-            former_names: Map::new(),
-            unkept_refunds: Map::new(),
+            books: BookIndex::default(),
+            connections: Connections::default(),
             name: new_name(),
             counts: Counts { salt: random() | 1, born: incarnation(), admitted: 0 },
-            feed: Feed::default(),
-            has_earlier: false,
+            outcomes: Outcomes::default(),
+            earlier: Earlier::default(),
             restores: Restores::default(),
-            epoch: Epoch::default(),
-            newest: Newest::default(),
-            gathering: Gathering::default(),
+            recovery: Restoration::default(),
+            open: OpenTries::default(),
+            queue: Queue::default(),
             retention: Retention::default(),
             has_old_ledger: false,
-            pays_by_name: false,
-            has_splits: false,
-            witnesses: Default::default(),
+            payees: Payees::default(),
+            splits: Splits::default(),
+            witnesses: Witnessing::default(),
         });
         this.update(|escrow| {
-            escrow.has_witnesses.insert(&0, &());
-            escrow.has_witnesses.insert(&left_inside::SOUGHT, &());
+            escrow.witnesses.skip_upgrades();
             escrow.become_party(this, lacks_nothing);
         });
         this
@@ -453,7 +320,7 @@ impl Escrow {
     }
 
     pub async fn file(this: Ref<Self>, id: String) -> Result<Option<FileStatus>> {
-        files::show(this, this.read(|escrow| escrow.file_status(&id))).await
+        files::show(this, this.read(|escrow| escrow.files.status(&id))).await
     }
 
     /// Its items' outcomes, in order. If the next has yet to end, it waits a while for that.
@@ -476,9 +343,11 @@ impl Escrow {
     /// For the vat beside it. The name under which the ledger at an address is connected: if it has several, `preferred`.
     pub fn name_at(&self, address: String, preferred: String) -> Result<Option<String>> {
         let is_there =
-            |name: &String| self.find_link(name).is_some_and(|it| it.is_connected && it.address == address);
+            |name: &String| self.links.find(name).is_some_and(|it| it.is_connected && it.address == address);
         self.check_has_log()?;
-        Ok(std::iter::once(preferred).chain(self.ledgers.iter().map(|(name, _)| name)).find(is_there))
+        Ok(std::iter::once(preferred)
+            .chain(self.connections.after(None).map(|(name, _)| name))
+            .find(is_there))
     }
 
     /// For that vat. Every name that leads to this account, and those of `others` that it lacks.
@@ -534,10 +403,8 @@ impl Escrow {
     pub async fn pay_by_name(this: Ref<Self>, allowed: bool) -> Result<()> {
         this.read(Self::check_has_log)?;
         this.update(|escrow| {
-            if std::mem::replace(&mut escrow.pays_by_name, allowed) && !allowed {
-                Vec::from_iter(escrow.payees.iter())
-                    .into_iter()
-                    .for_each(|(_, it)| escrow.end_teller(this, it));
+            for teller in escrow.payees.allow(allowed) {
+                escrow.end_teller(this, teller);
             }
             escrow.log(&Act::PayByName(allowed));
         });
@@ -545,7 +412,7 @@ impl Escrow {
     }
 
     pub fn pays_by_name(&self) -> bool {
-        self.pays_by_name
+        self.payees.are_allowed
     }
 
     /// Forgets a ledger's mandate. Settlements that have begun go on.
@@ -578,7 +445,12 @@ impl Escrow {
 
     pub fn notes(&self, address: String, first: u64, read: u64) -> Result<Notes> {
         let (notes, more) = self.party().update(|party| party.serve_companion(&address, first, read))?;
-        Ok(Notes { notes, more, whole: self.party().read(Party::is_whole), pruned: self.feed.pruned() })
+        Ok(Notes {
+            notes,
+            more,
+            whole: self.party().read(Party::is_whole),
+            pruned: self.outcomes.feed.pruned(),
+        })
     }
 
     pub fn unfollow(&self) {
@@ -589,7 +461,8 @@ impl Escrow {
     pub fn tried_outcomes(&self, after: Option<Cursor>, limit: usize) -> Result<Page<Decided, Cursor>> {
         let mut page = self.outcomes(after, Some(limit), None)?;
         for row in &mut page.rows {
-            row.attempt = self.outcomes.get(&row.number).map(|it| it.0).filter(|it| self.tries.contains(it));
+            row.attempt =
+                self.outcomes.rows.get(&row.number).map(|it| it.0).filter(|it| self.tries.contains(it));
             self.name_keepers(row);
         }
         Ok(page)
@@ -608,13 +481,13 @@ impl Escrow {
     /// For that vat. The currency of each ledger, though it may have been disconnected.
     pub fn currencies(&self, ledgers: Vec<String>) -> Vec<Option<String>> {
         let of = |name: &String| {
-            self.ledgers.get(name).and_then(|it| it.currency).or_else(|| self.find_link(name)?.currency)
+            self.connections.find(name).and_then(|it| it.currency).or_else(|| self.links.find(name)?.currency)
         };
         ledgers.iter().map(of).collect()
     }
 
     pub fn recovery(&self) -> Recovery {
-        self.party().read(|party| party.recovery(self.is_open()))
+        self.party().read(|party| party.recovery(self.recovery.is_open()))
     }
 
     /// Stops waiting for the directory.
@@ -630,15 +503,15 @@ impl Escrow {
     /// For legs that code before version 0.6 recorded under a number. Says which connected ledger they are at, or with
     /// `None` that theirs is gone for good.
     pub fn identify(&mut self, number: u64, ledger: Option<String>) -> Result<()> {
-        let unknown = ledger.as_deref().filter(|name| !self.former_names.contains(*name));
-        unknown.map(|name| self.connected(name)).transpose()?;
-        self.names.insert(&number, &ledger.unwrap_or(names::GONE.to_owned()));
+        let unknown = ledger.as_deref().filter(|name| !self.earlier.former_names.contains(*name));
+        unknown.map(|name| self.connections.get(name)).transpose()?;
+        self.connections.note_name(number, &ledger.unwrap_or(names::GONE.to_owned()));
         self.survey_again();
         Ok(())
     }
 
     pub fn ledgers(&self, after: Option<String>, limit: Option<usize>) -> Page<Connection, String> {
-        Page::of(self.ledgers.iter_after(after.as_ref()), limit, |name, Connected { currency, .. }| {
+        Page::of(self.connections.after(after.as_ref()), limit, |name, Connected { currency, .. }| {
             Some(Connection { ledger: name.clone(), currency })
         })
     }
@@ -657,7 +530,7 @@ impl Escrow {
     /// For a hub: the ranges that were last given to `split`.
     pub fn split_of(&self, ledger: String) -> Result<Vec<(u64, String)>> {
         crate::check_name(&ledger, "a ledger's")?;
-        self.check_has_log().map(|()| self.splits.get(&ledger).unwrap_or_default())
+        self.check_has_log().map(|()| self.splits.of(&ledger))
     }
 
     /// For a hub: what has become of a split-off account's ID, by the ledger that keeps it. It changes nothing.
@@ -758,7 +631,7 @@ impl Escrow {
     /// The escrow calls this itself, after an upgrade from version 0.3. Calling it again does no harm.
     pub async fn upkeep(this: Ref<Self>, after: Option<String>) -> Result<()> {
         let after = this.update(|escrow| escrow.adopt_slice(after.as_ref()));
-        if !this.read(|escrow| escrow.has_earlier) {
+        if !this.read(|escrow| escrow.earlier.has_records_by_id) {
             return Ok(());
         }
         sleep(if after.is_some() { Duration::ZERO } else { UPKEEP_PAUSE }).await;
@@ -767,7 +640,7 @@ impl Escrow {
 
     /// The legs from before version 0.6 that their ledgers never confirmed.
     pub fn in_doubt(&self, after: Option<LegId>, limit: Option<usize>) -> Page<Doubt, LegId> {
-        Page::of(self.doubts.iter_after(after.as_ref()), limit, |_, (doubt, _)| Some(doubt))
+        Page::of(self.earlier.doubts.iter_after(after.as_ref()), limit, |_, (doubt, _)| Some(doubt))
     }
 
     /// Closes an in-doubt leg by hand, and passes the decision to its hold if that can still be reached.
@@ -779,7 +652,7 @@ impl Escrow {
         note: String,
     ) -> Result<LegResolution> {
         check_note(&note)?;
-        earlier::resolve(this, (id, leg), decision, note).await
+        migrate::resolve(this, (id, leg), decision, note).await
     }
 
     async fn deliver_ruling(
@@ -788,11 +661,11 @@ impl Escrow {
         hold: Promise<Ref<Hold>>,
         attempt: Promise<()>,
     ) -> Result<LegResolution> {
-        earlier::deliver(this, key, hold, attempt).await
+        migrate::deliver(this, key, hold, attempt).await
     }
 
     pub fn resolutions(&self, after: Option<LegId>, limit: Option<usize>) -> Page<LegResolution, LegId> {
-        Page::of(self.resolutions.iter_after(after.as_ref()), limit, |_, resolution| Some(resolution))
+        Page::of(self.earlier.resolutions.iter_after(after.as_ref()), limit, |_, resolution| Some(resolution))
     }
 
     /// Version 0.5 watched its mandates.
@@ -884,7 +757,7 @@ impl Desk {
 
     pub async fn file(this: Ref<Self>, id: String) -> Result<Option<FileStatus>> {
         let escrow = this.read(|desk| desk.escrow);
-        files::show(escrow, escrow.read(|escrow| escrow.find_for(this, || escrow.file_status(&id)))?).await
+        files::show(escrow, escrow.read(|escrow| escrow.find_for(this, || escrow.files.status(&id)))?).await
     }
 
     /// As [`Escrow::file_outcomes`].

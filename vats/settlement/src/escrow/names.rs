@@ -6,7 +6,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Leg, Outcome, Posting, Settlement, Teller, book::Kept, earlier::Inquiry};
+use super::{Escrow, Label, Leg, Outcome, Posting, Settlement, Teller, book::Kept, migrate::Inquiry};
 use crate::Side;
 
 /// The name of a ledger that is gone for good. None can be connected under it.
@@ -21,7 +21,7 @@ impl Escrow {
 
     pub(super) fn named(&self, label: Label) -> Label {
         match label {
-            Label::Direct(number) => self.names.get(&number).map_or(label, Label::Connected),
+            Label::Direct(number) => self.connections.name_of(number).map_or(label, Label::Connected),
             label => label,
         }
     }
@@ -45,8 +45,9 @@ impl Escrow {
         }
         let (mut given, mut ledgers) = (Vec::new(), Vec::new());
         for (leg, &Leg { ledger, account, amount, .. }) in (0..).zip(legs) {
-            let name = Self::name_of(this, ledger).or_else(|| self.name_of_mandate(ledger.cast()))?;
-            ledgers.push(Some(self.ledgers.get(&name)?.mandate));
+            let name =
+                Self::name_of(this, ledger).or_else(|| self.connections.name_of_mandate(ledger.cast()))?;
+            ledgers.push(Some(self.connections.find(&name)?.mandate));
             given.push(Posting { leg, ledger: Label::Connected(name), account, amount });
         }
         let terms = |legs: &[Posting]| {
@@ -59,7 +60,7 @@ impl Escrow {
 
     fn label(&self, this: Ref<Self>, leg: &Leg) -> Label {
         Self::name_of(this, leg.ledger)
-            .or_else(|| self.name_of_mandate(leg.ledger.cast()))
+            .or_else(|| self.connections.name_of_mandate(leg.ledger.cast()))
             .map_or_else(|| Label::Direct(leg.ledger.fingerprint()), Label::Connected)
     }
 
@@ -82,7 +83,9 @@ impl Escrow {
         let sorted = |legs: Vec<(u64, i64, Label)>| {
             let name = |account, label: Label| match self.named(label.clone()) {
                 Label::Connected(name) if name == GONE => label,
-                Label::Connected(name) => Label::Connected(self.keeper_of(&name, account).unwrap_or(name)),
+                Label::Connected(name) => {
+                    Label::Connected(self.splits.keeper_of(&name, account).unwrap_or(name))
+                }
                 named => named,
             };
             let mut legs: Vec<_> = legs

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use super::{Escrow, Evidence, Label, Outcome, Status, book::Kept};
 use crate::{
     Cause, Cursor, Page, SLICE_ROWS, Side,
-    feed::{self, Row, Stamp},
+    feed::{self, Feed, Row, Stamp},
     party::Role,
 };
 
@@ -85,12 +85,29 @@ pub struct Filter {
     pub since: Option<Time>,
 }
 
-impl Escrow {
-    fn start_of_outcomes(&self, after: Option<&Cursor>, filter: &Filter) -> Result<u64> {
-        let start = self.feed.start(&self.outcomes, after)?;
-        Ok(filter.since.map_or(start, |since| start.max(self.feed.before(&self.outcomes, since))))
-    }
+/// The outcomes in the order in which they were decided, and what pruning leaves of them.
+#[section]
+#[derive(Default)]
+#[serde(transparent)]
+pub(super) struct Outcomes {
+    pub feed: Feed,
+    #[map(name = "outcomes")]
+    pub rows: Map<u64, Announcement>,
+    /// The settlements whose outcome's row has been pruned, by when they were decided.
+    #[map(name = "exported")]
+    pub exported: Map<(Time, u64), ()>,
+    /// Whether a pruned settlement was committed, and whether applied, unless it was both.
+    pub unusual: Map<u64, (bool, bool)>,
+}
 
+impl Outcomes {
+    fn start(&self, after: Option<&Cursor>, filter: &Filter) -> Result<u64> {
+        let start = self.feed.start(&self.rows, after)?;
+        Ok(filter.since.map_or(start, |since| start.max(self.feed.before(&self.rows, since))))
+    }
+}
+
+impl Escrow {
     pub(super) fn list_outcomes(
         &self,
         after: Option<&Cursor>,
@@ -98,9 +115,9 @@ impl Escrow {
         filter: &Filter,
         mut room: usize,
     ) -> Result<Page<Decided, Cursor>> {
-        let start = self.start_of_outcomes(after, filter)?;
-        let page = self.feed.page(
-            &self.outcomes,
+        let start = self.outcomes.start(after, filter)?;
+        let page = self.outcomes.feed.page(
+            &self.outcomes.rows,
             start,
             limit.or(Some(SLICE_ROWS)),
             |number, (settlement, Stamp { 0: at, .. }), rows| {
@@ -178,13 +195,13 @@ impl EscrowReader {
                 return Ok(None);
             }
             escrow.check_gift(this)?;
-            let start = escrow.start_of_outcomes(after.as_ref(), &filter)?;
-            Ok(escrow.feed.news(start))
+            let start = escrow.outcomes.start(after.as_ref(), &filter)?;
+            Ok(escrow.outcomes.feed.news(start))
         };
         feed::wait_for(escrow.update(news)?).await;
         if !escrow.read(Escrow::is_sure) {
             return feed::nothing_yet(
-                after.unwrap_or_else(|| escrow.read(|it| it.feed.oldest(&it.outcomes))),
+                after.unwrap_or_else(|| escrow.read(|it| it.outcomes.feed.oldest(&it.outcomes.rows))),
             )
             .await;
         }
@@ -198,7 +215,9 @@ impl EscrowReader {
 
     pub fn source(&self, this: Ref<Self>) -> Result<crate::Source> {
         self.escrow.read(|escrow| {
-            escrow.check_gift(this).map(|()| escrow.party().read(|party| party.source(escrow.feed.horizon())))
+            escrow
+                .check_gift(this)
+                .map(|()| escrow.party().read(|party| party.source(escrow.outcomes.feed.horizon())))
         })
     }
 

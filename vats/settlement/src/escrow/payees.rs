@@ -27,6 +27,35 @@ fn address_of(name: &str) -> Result<String> {
     }
 }
 
+/// The tellers with which members are paid by name.
+#[section]
+#[derive(Default)]
+#[serde(transparent)]
+pub(super) struct Payees {
+    pub are_allowed: bool,
+    /// What desks' `payee` has given, by name, and then the root's. Version 0.6 gave both the first.
+    #[map(name = "payees")]
+    of_desks: Map<String, Ref<Teller>>,
+    #[map(name = "own_payees")]
+    of_root: Map<String, Ref<Teller>>,
+}
+
+impl Payees {
+    fn given_by(&mut self, desk: Option<Ref<Desk>>) -> &mut Map<String, Ref<Teller>> {
+        if desk.is_some() { &mut self.of_desks } else { &mut self.of_root }
+    }
+
+    pub fn is_off(&self) -> bool {
+        !self.are_allowed
+    }
+
+    /// Returns the tellers that are to be revoked for that.
+    pub fn allow(&mut self, are_allowed: bool) -> Vec<Ref<Teller>> {
+        let has_stopped = std::mem::replace(&mut self.are_allowed, are_allowed) && !are_allowed;
+        if has_stopped { self.of_desks.iter().map(|(_, teller)| teller).collect() } else { Vec::new() }
+    }
+}
+
 /// Asks the member's ledger for this escrow's mandate, and connects that under the member's name.
 pub(super) async fn connect(this: Ref<Escrow>, name: &str, asker: Asker) -> Result<()> {
     let claim = this.read(|_| address_of(name).map(|it| granted::<Door>(&it, wire::GRANT).claim()))?;
@@ -41,7 +70,7 @@ pub(super) async fn connect(this: Ref<Escrow>, name: &str, asker: Asker) -> Resu
     let failures =
         connections::connect(this, &[(name.to_owned(), mandate)], Some(3 * PATIENCE), asker).await?;
     failures.first().map_or(Ok(()), |failure| Err(unavailable(&failure.error)))?;
-    this.update(|escrow| escrow.drop_reference(name, mandate));
+    this.update(|escrow| escrow.connections.drop_reference(name, mandate, escrow.witness.cast()));
     Ok(())
 }
 
@@ -54,25 +83,21 @@ pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>
             connected?;
         }
     }
-    if this.read(|escrow| escrow.link(name).awaits_directory()) {
+    if this.read(|escrow| escrow.links.get(name).awaits_directory()) {
         connections::open_links(this, &[name.to_owned()]).await?;
         is_connected()?;
     }
     this.update(|escrow| {
-        let known = escrow.payees_of(desk).get(name).filter(|teller| escrow.is_live(*teller));
+        let known = escrow.payees.given_by(desk).get(name).filter(|teller| escrow.is_live(*teller));
         known.map(Ok).unwrap_or_else(|| {
             let teller = escrow.new_teller(this, name.to_owned(), Accounts(Vec::new()))?;
-            escrow.payees_of(desk).insert(name, &teller);
+            escrow.payees.given_by(desk).insert(name, &teller);
             Ok(teller)
         })
     })
 }
 
 impl Escrow {
-    fn payees_of(&mut self, desk: Option<Ref<Desk>>) -> &mut Map<String, Ref<Teller>> {
-        if desk.is_some() { &mut self.payees } else { &mut self.own_payees }
-    }
-
     pub(super) fn check_has_log(&self) -> Result<()> {
         let refusal = || Cause::LedgerUnavailable.refusal("the escrow has yet to recover");
         self.party().read(Party::has_log).then_some(()).ok_or_else(refusal)
@@ -86,18 +111,19 @@ impl Escrow {
             ensure!(desk.is_own(), "this reference has been revoked");
             self.check_gift(desk)?;
         }
-        if desk.is_some() && !self.pays_by_name {
+        if desk.is_some() && !self.payees.are_allowed {
             return refuse("this escrow's operator has not called `pay_by_name`".into());
         }
         let address = address_of(name)?;
         let member = name.split('/').next().unwrap_or(name);
         // Version 0.6 left only the link.
-        let is_barred =
-            |it: &&str| self.barred.contains(*it) || self.links.contains(*it) && !self.ledgers.contains(*it);
+        let is_barred = |it: &&str| {
+            self.connections.is_barred(*it) || self.links.contains(*it) && !self.connections.contains(*it)
+        };
         if let Some(barred) = [member, name].into_iter().find(is_barred) {
             return refuse(format!("`{barred}` has been disconnected"));
         }
-        match self.find_link(name) {
+        match self.links.find(name) {
             Some(link) if link.address != address => {
                 refuse(format!("another ledger is connected as `{name}`"))
             }
@@ -108,13 +134,13 @@ impl Escrow {
     /// A member's name stands for all its ledgers that were connected by name.
     pub(super) fn check_member_of(&self, ledger: &str) -> Result<()> {
         if let Some((member, _)) = ledger.split_once('/')
-            && self.barred.contains(member)
-            && self.ledgers.get(ledger).is_some_and(|it| {
+            && self.connections.is_barred(member)
+            && self.connections.find(ledger).is_some_and(|it| {
                 it.mandate == self.witness.cast()
-                    || self.payees.contains(ledger)
-                    || self.own_payees.contains(ledger)
+                    || self.payees.of_desks.contains(ledger)
+                    || self.payees.of_root.contains(ledger)
             })
-            && self.find_link(ledger).is_some_and(|link| address_of(ledger) == Ok(link.address))
+            && self.links.find(ledger).is_some_and(|link| address_of(ledger) == Ok(link.address))
         {
             return Err(Cause::NotAllowed.refusal(format!("`{member}` has been disconnected")));
         }

@@ -149,7 +149,7 @@ impl Escrow {
                 self.stall(this, &ledger);
                 refusal = Some(error);
             }
-            parts.iter().for_each(|&(place, _)| self.owe(&ledger, round[place].number));
+            parts.iter().for_each(|&(place, _)| self.links.owe(&ledger, round[place].number));
         }
         if has_failed {
             self.advance(round);
@@ -161,9 +161,9 @@ impl Escrow {
     /// A link that is not ready may have ended some tries, whose other ledgers must hear of that.
     fn gather_for_sound_links(&mut self, this: Ref<Self>, round: &Round) {
         for InHand { number, attempt } in round {
-            let is_new = |part: usize| !self.owed.contains(&(attempt.ledger(part).to_owned(), *number));
+            let is_new = |part: usize| !self.links.is_owed(attempt.ledger(part), *number);
             if (0..attempt.parts().len()).any(|part| attempt.owes(part).is_some() && is_new(part)) {
-                self.enqueue(this, *number);
+                self.queue.push(this, *number);
             }
         }
     }
@@ -177,7 +177,7 @@ impl Escrow {
                 let Some(owed) = attempt.owes(part) else { continue };
                 let ledger = attempt.ledger(part);
                 let mut open = || {
-                    let link = links.next().unwrap_or_else(|| self.link(ledger));
+                    let link = links.next().unwrap_or_else(|| self.links.get(ledger));
                     let is_due =
                         link.flow == Flow::Open || link.flow == Flow::Draining && draining == Some(ledger);
                     let (bytes, expires) = (Vec::with_capacity(512), Some(Moment(0)));
@@ -242,7 +242,7 @@ impl Escrow {
         let mut asked = BTreeSet::new();
         for part in 0..attempt.parts().len() {
             if attempt.owes(part) == Some(Owed::Recall)
-                && !asked.insert(self.link(attempt.ledger(part)).address)
+                && !asked.insert(self.links.get(attempt.ledger(part)).address)
             {
                 attempt.apply(Event::RecalledElsewhere(part));
             }
@@ -254,7 +254,7 @@ impl Escrow {
         let mut terms = BTreeMap::<_, Vec<_>>::new();
         for part in &attempt.terms.parts {
             let own = part.moves.iter().map(|it| (it.account, it.amount));
-            terms.entry(self.link(&part.ledger).address).or_default().extend(own);
+            terms.entry(self.links.get(&part.ledger).address).or_default().extend(own);
         }
         terms
     }

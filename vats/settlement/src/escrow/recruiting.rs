@@ -19,15 +19,15 @@ impl Escrow {
     /// Does nothing unless it has no ledger elsewhere, and its operator lets it connect members. Only the first is worth waiting
     /// for, so only that one's promise is returned.
     pub(super) fn begin_recruiting(&mut self, this: Ref<Self>) -> Option<Promise<()>> {
-        if !self.pays_by_name || self.has_candidate() || !self.is_sure() {
+        if !self.payees.are_allowed || self.has_candidate() || !self.is_sure() {
             return None;
         }
         let directory = self.party().read(Party::directory)?;
-        let last = self.recruited_at.get(&0);
+        let last = self.witnesses.recruited_at.get(&0);
         if last.is_some_and(|last| last.elapsed() < PAUSE) {
             return None;
         }
-        self.recruited_at.insert(&0, &Moment::now());
+        self.witnesses.recruited_at.insert(&0, &Moment::now());
         let (recruited, done) = Promise::open();
         Courier::spawn(this, Task::Recruit(directory, done));
         last.is_none().then_some(recruited)

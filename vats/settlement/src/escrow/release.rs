@@ -61,7 +61,7 @@ impl Escrow {
                 numbers.push(it.number);
             } else {
                 it.attempt.apply(Event::Released);
-                self.enqueue(self.this(), it.number);
+                self.queue.push(self.this(), it.number);
             }
         }
         if !numbers.is_empty() {

@@ -36,7 +36,7 @@ impl Escrow {
 
     pub(super) fn in_hand(&self, number: u64) -> Option<InHand> {
         let row = self.tries.get(&number)?;
-        let row = if number > self.witnesses.last_of_0_6 { row } else { self.with_duties(row) };
+        let row = if number > self.witnesses.last_of_0_6() { row } else { self.with_duties(row) };
         let attempt = Try::from_row(row);
         if attempt.is_finished() {
             return None;
@@ -47,7 +47,7 @@ impl Escrow {
     /// For terms that have been stored.
     pub(super) fn located(&self, mut terms: Terms) -> Terms {
         for part in &mut terms.parts {
-            part.is_beside = self.find_link(&part.ledger).is_some_and(|link| !link.is_remote);
+            part.is_beside = self.links.find(&part.ledger).is_some_and(|link| !link.is_remote);
         }
         terms
     }
@@ -59,7 +59,7 @@ impl Escrow {
             self.require_witness(&mut attempt, has_mark);
         }
         self.numbers.insert(&attempt.key(self.counts.salt), &number);
-        self.note_open(number);
+        self.open.add(number);
         self.counts.admitted += u64::from(attempt.has_mark());
         InHand { number, attempt }
     }
@@ -67,7 +67,7 @@ impl Escrow {
     pub(super) fn advance(&self, round: &mut Round) {
         let now = Moment::now();
         for it in round {
-            let moment = (it.attempt.end().is_none() && self.may_decide(it.number)).then_some(now);
+            let moment = (it.attempt.end().is_none() && self.recovery.may_decide(it.number)).then_some(now);
             it.attempt.timing(now, |attempt| attempt.advance(moment));
         }
     }
@@ -95,15 +95,15 @@ impl Escrow {
         let mut listed = Vec::new();
         for InHand { number, attempt } in round {
             let Some(outcome) = attempt.proven_outcome() else { continue };
-            if self.feed.is_another_second() {
+            if self.outcomes.feed.is_another_second() {
                 self.retention.read_clocks(&mut self.clocks);
             }
             let has_paid = attempt.end() == Some(End::Committed);
             if !has_paid && self.has_twin(*number, attempt, outcome.into()) {
-                self.exported.insert(&(now(), *number), &());
+                self.outcomes.exported.insert(&(now(), *number), &());
             } else if has_paid || self.claim_outcome(*number, attempt, &listed) {
                 listed.extend((!has_paid).then_some(*number));
-                self.feed.append(&mut self.outcomes, |at| (*number, at));
+                self.outcomes.feed.append(&mut self.outcomes.rows, |at| (*number, at));
             } else {
                 attempt.apply(Event::Superseded);
                 continue;
@@ -114,7 +114,7 @@ impl Escrow {
 
     pub(super) fn put_down(&mut self, round: &mut Round) {
         self.announce(round);
-        self.epoch.changes += u64::from(self.epoch.history == incarnation());
+        self.recovery.note_change();
         self.begin_release(round);
         let mut finished = Vec::new();
         for InHand { number, attempt } in round {
@@ -137,14 +137,12 @@ impl Escrow {
                 attempt.apply(Event::Answered { is_refusal: true });
             }
             if attempt.needs_search() {
-                self.enqueue(self.this(), *number);
+                self.queue.push(self.this(), *number);
             }
             let is_finished = attempt.is_finished();
             if is_finished {
                 finished.push(*number);
-                if *number <= self.epoch.after {
-                    self.found_undecided.remove(number);
-                }
+                self.recovery.note_finished(*number);
             }
             if is_finished && !has_outcome {
                 self.tries.remove(number);
@@ -152,7 +150,7 @@ impl Escrow {
                 self.tries.insert(number, &attempt.to_row());
             }
         }
-        self.note_finished(&finished);
+        self.open.remove(&finished);
     }
 
     /// Begins the try that takes a deferred one's place, with its ID, its client and its condition.
@@ -169,7 +167,7 @@ impl Escrow {
         self.replies.remove(&first).inspect(|reply| _ = reply.follow(answer));
         self.gather(this, &round);
         self.put_down(&mut round);
-        match self.conditions.get(&first) {
+        match self.conditions.of(first) {
             _ if deferred.was_cancelled() => {
                 _ = self.revise(this, number, |attempt| attempt.apply(Event::Cancel))
             }

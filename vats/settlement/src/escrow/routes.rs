@@ -109,16 +109,42 @@ impl Routes {
     }
 }
 
-impl Escrow {
+/// The ledgers that are split.
+#[section]
+#[derive(Default)]
+#[serde(transparent)]
+pub(super) struct Splits {
+    has_any: bool,
+    #[map(name = "splits")]
+    ranges: Map<String, Split>,
+}
+
+impl Splits {
     /// The other ledger that keeps this account, if it was split off.
-    pub(super) fn keeper_of(&self, ledger: &str, account: u64) -> Option<String> {
-        let split = self.has_splits.then(|| self.splits.get(ledger))??;
+    pub fn keeper_of(&self, ledger: &str, account: u64) -> Option<String> {
+        let split = self.has_any.then(|| self.ranges.get(ledger))??;
         split.into_iter().rfind(|(first, _)| *first <= account).map(|it| it.1).filter(|it| it != ledger)
     }
 
+    pub fn is_unused(&self) -> bool {
+        !self.has_any
+    }
+
+    pub fn of(&self, ledger: &str) -> Split {
+        self.ranges.get(ledger).unwrap_or_default()
+    }
+
+    pub fn set(&mut self, ledger: &str, split: &Split) {
+        self.ranges.insert(ledger, split);
+        self.has_any = true;
+    }
+}
+
+impl Escrow {
     /// Names each leg of an outcome by the ledger that has its account, since mandates and their limits are that one's.
     pub(super) fn name_keepers(&self, row: &mut Decided) {
-        let Some(attempt) = row.attempt.filter(|_| self.has_splits).and_then(|it| self.attempt(it)) else {
+        let Some(attempt) = row.attempt.filter(|_| self.splits.has_any).and_then(|it| self.attempt(it))
+        else {
             return;
         };
         for part in attempt.terms.parts.iter().filter(|part| part.named.is_some()) {
@@ -139,8 +165,9 @@ impl Escrow {
         leg: Move,
         currency: Option<&str>,
     ) -> Result<usize> {
-        let named = self.keeper_of(&ledger, leg.account).map(|keeper| std::mem::replace(&mut ledger, keeper));
-        named.as_deref().map(|name| self.connected(name)).transpose()?;
+        let named =
+            self.splits.keeper_of(&ledger, leg.account).map(|keeper| std::mem::replace(&mut ledger, keeper));
+        named.as_deref().map(|name| self.connections.get(name)).transpose()?;
         let part = match routes.find(&ledger) {
             Some(part) => {
                 // A part has one name. It must be each payer's, since that is whose own an ID is.
@@ -155,7 +182,7 @@ impl Escrow {
                     Some(place) => routes.known.swap_remove(place).1,
                     None => self.connected_link(this, &ledger)?,
                 };
-                if !self.is_ready(&link) || self.epoch.open_in != link.met_in {
+                if !self.is_ready(&link) || !self.recovery.is_open_in(link.met_in) {
                     return Err(unavailable(&ledger));
                 }
                 routes.open(ledger, named, link)
@@ -176,16 +203,17 @@ impl Escrow {
     /// Every name that leads to this account, and those of `others` that it lacks in that meaning.
     pub(super) fn spellings(&self, side: &Side, others: &[Meaning]) -> [Vec<String>; 2] {
         let home = |name: &str| {
-            let link = self.find_link(self.keeper_of(name, side.account).as_deref().unwrap_or(name));
+            let link = self.links.find(self.splits.keeper_of(name, side.account).as_deref().unwrap_or(name));
             link.map(|it| it.address).filter(|it| !it.is_empty())
         };
         let own @ Some(_) = home(&side.ledger) else { return Default::default() };
-        let has_moved = |name, address: &String| self.find_link(name).is_none_or(|it| it.address != *address);
+        let has_moved =
+            |name, address: &String| self.links.find(name).is_none_or(|it| it.address != *address);
         let others = others.iter().filter(|(name, address)| {
             home(name).is_none() || address.as_ref().is_some_and(|it| has_moved(name, it))
         });
         let others = others.map(|it| it.0.clone()).collect();
-        [self.links.iter().map(|it| it.0).filter(|it| home(it) == own).collect(), others]
+        [self.links.names().filter(|it| home(it) == own).collect(), others]
     }
 
     pub(super) fn split_ledger(&mut self, ledger: &str, split: &Split) -> Result<()> {
@@ -194,15 +222,14 @@ impl Escrow {
             split.is_sorted_by(|one, other| one.0 < other.0),
             "each range's first account must be above the last one's"
         );
-        let currency = self.connected(ledger)?.currency;
+        let currency = self.connections.get(ledger)?.currency;
         for (_, keeper) in split {
             ensure!(
-                self.connected(keeper)?.currency == currency,
+                self.connections.get(keeper)?.currency == currency,
                 "`{keeper}` is in another currency than `{ledger}`"
             );
         }
-        self.splits.insert(ledger, split);
-        self.has_splits = true;
+        self.splits.set(ledger, split);
         Ok(())
     }
 }

@@ -82,7 +82,7 @@ impl Secret {
         self.sign(number, end as u8)
     }
 
-    /// For a deal's [mark](super::beside).
+    /// For a deal's [mark](super::witnessed).
     pub fn mark(&self, number: u64) -> [u8; 8] {
         self.sign(number, u8::MAX)
     }

@@ -107,8 +107,8 @@ impl Escrow {
             self.retention.check(&id)?;
         }
         let (attempt, links) = self.draft(this, id, settlement, is_operator)?;
-        self.check_witness(&attempt)?;
-        let has_company = self.has_company(&attempt);
+        self.witnesses.check(&attempt)?;
+        let has_company = self.queue.has_company(&attempt);
         self.counts.admitted += 1;
         let number = self.counts.admitted;
         let mut round = vec![self.enter(number, attempt)];

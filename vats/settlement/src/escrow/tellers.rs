@@ -7,7 +7,7 @@ use vatkeep_sdk::{granted, prelude::*};
 
 use super::{Escrow, Leg, Outcome};
 use crate::{
-    Accounts, Cause, Mandate, PATIENCE, Side,
+    Accounts, Cause, PATIENCE, Side,
     id::Id,
     ledger::{IdState, LedgerAgent, LedgerAgentCalls},
     party::{self, Role},
@@ -51,7 +51,7 @@ impl Escrow {
         debit: Accounts,
     ) -> Result<Ref<Teller>> {
         debit.check()?;
-        self.connected(&ledger)?;
+        self.connections.get(&ledger)?;
         Ok(self.make_teller(this, ledger, Some(debit)))
     }
 
@@ -66,12 +66,12 @@ impl Escrow {
 
     pub(super) fn is_live(&self, teller: Ref<Teller>) -> bool {
         teller.is_own()
-            && !(self.epoch.has_revoked && self.party().read(|party| party.has_revoked(teller.cast())))
+            && !(self.recovery.has_revoked() && self.party().read(|party| party.has_revoked(teller.cast())))
     }
 
     /// For a desk or a reader, which a restore may have brought back.
     pub(super) fn check_gift<T>(&self, given: Ref<T>) -> Result<()> {
-        if self.is_open() && !self.epoch.has_revoked {
+        if self.recovery.is_open() && !self.recovery.has_revoked() {
             return Ok(());
         }
         self.party().read(|party| party.check_gift(given.cast()))
@@ -108,22 +108,23 @@ impl Escrow {
 
     /// Whether it is pending only because its outcome, which a client may have been told, has yet to be confirmed again.
     pub(super) fn may_have_had_outcome(&self, id: &str, payer: Option<&Side>) -> bool {
-        if self.epoch.after == 0 {
+        if self.recovery.last_earlier() == 0 {
             return false;
         }
         let number = self.numbers.get(&Id::of(id).key_of(payer, self.counts.salt));
-        let Some(number) = number.filter(|number| *number <= self.epoch.after) else { return false };
+        let Some(number) = number.filter(|number| *number <= self.recovery.last_earlier()) else {
+            return false;
+        };
         let Some(attempt) = self.attempt(number).filter(|it| it.outcome() == Outcome::Pending) else {
             return false;
         };
-        let has_earlier_end =
-            attempt.end().is_some() && self.found_undecided.get(&number) != Some(incarnation());
-        has_earlier_end || !self.may_decide(number)
+        let has_earlier_end = attempt.end().is_some() && !self.recovery.was_found_undecided(number);
+        has_earlier_end || !self.recovery.may_decide(number)
     }
 
     pub(super) fn end_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {
         if let Some(ledger) = Self::name_of(this, teller) {
-            self.names.insert(&teller.fingerprint(), &ledger);
+            self.connections.note_name(teller.fingerprint(), &ledger);
         }
         party::take_back(self, teller);
     }
@@ -133,7 +134,7 @@ impl Escrow {
         if self.is_live(leg.ledger) {
             let ledger = leg.ledger.read(|teller| teller.admit(this, leg))?;
             if leg.amount < 0
-                && let Some(keeper) = self.keeper_of(&ledger, leg.account)
+                && let Some(keeper) = self.splits.keeper_of(&ledger, leg.account)
                 && self.home_tellers.contains(&leg.ledger.fingerprint())
             {
                 let why = format!(
@@ -144,24 +145,20 @@ impl Escrow {
             }
             Ok(ledger)
         } else if is_operator {
-            self.name_of_mandate(leg.ledger.cast()).ok_or_else(|| UNCONNECTED.into())
+            self.connections.name_of_mandate(leg.ledger.cast()).ok_or_else(|| UNCONNECTED.into())
         } else {
             Err(NO_TELLER.into())
         }
     }
-
-    pub(super) fn name_of_mandate(&self, mandate: Ref<Mandate>) -> Option<String> {
-        self.connected_as.get(&mandate.object()?)?.into_iter().next()
-    }
 }
 
 pub(super) async fn split_off_id_state(this: Ref<Escrow>, id: &str, payer: &Side) -> Result<Option<IdState>> {
-    let Some(keeper) = this.read(|escrow| escrow.keeper_of(&payer.ledger, payer.account)) else {
+    let Some(keeper) = this.read(|escrow| escrow.splits.keeper_of(&payer.ledger, payer.account)) else {
         return Ok(None);
     };
     let silent =
         || Cause::LedgerUnavailable.refusal(format!("`{keeper}` has yet to say whether it has paid `{id}`"));
-    let address = this.read(|escrow| escrow.find_link(&keeper).map(|it| it.address)).ok_or_else(silent)?;
+    let address = this.read(|escrow| escrow.links.find(&keeper).map(|it| it.address)).ok_or_else(silent)?;
     let agent = granted::<LedgerAgent>(&address, party::GRANT).with_expiry(PATIENCE);
     let answer = timeout(PATIENCE, agent.id_state(&keeper, payer.account, id)).await;
     let state = answer.ok().and_then(Result::ok).ok_or_else(silent)?;

@@ -14,21 +14,20 @@ const GRACE: Duration = Duration::from_secs(5);
 impl Escrow {
     #[cold]
     pub(super) fn begin_sweep(&mut self, this: Ref<Self>, crowded: &str) {
-        if self.sweeps.get(crowded).is_none_or(|next| Moment::now() >= next) {
-            self.sweeps.insert(crowded, &(Moment::now() + GRACE));
+        if self.links.begin_sweep(crowded, GRACE) {
             Courier::spawn(this, Task::Sweep(crowded.to_owned(), 0));
         }
     }
 
     pub(super) fn sweep(&mut self, this: Ref<Self>, crowded: &str, from: u64) {
         let mut load = Load::default();
-        if let Some(rest) = self.open_tries(from).find(|number| !load.add(self.in_hand(*number))) {
+        if let Some(rest) = self.open.from(from).find(|number| !load.add(self.in_hand(*number))) {
             Courier::spawn(this, Task::Sweep(crowded.to_owned(), rest));
         }
         for InHand { number, attempt } in load.round {
             let payer = attempt.silent_payer(|part| attempt.ledger(part) == crowded);
             let has_waited = Moment::now() > attempt.begun() + GRACE;
-            if let Some(payer) = payer.filter(|_| has_waited && self.may_decide(number)) {
+            if let Some(payer) = payer.filter(|_| has_waited && self.recovery.may_decide(number)) {
                 let payer = attempt.ledger(payer);
                 let why = format!("`{payer}` had not answered, and others needed the room at `{crowded}`");
                 let reason = Reason::new(Cause::LedgerUnavailable, why);

@@ -32,7 +32,7 @@ pub(super) fn fingerprint(when: Promise) -> u64 {
 /// Returns once the try has no more need of its client's call.
 pub(super) async fn watch(this: Ref<Escrow>, number: u64, answer: Promise<Status>, when: Promise) {
     if verdict(when).is_none() {
-        let gate = this.update(|escrow| escrow.keep_condition(number, when));
+        let gate = this.update(|escrow| escrow.conditions.keep(number, when));
         _ = first(&[gate.cast::<Unread>(), answer.cast()]).await;
     }
     _ = first(&[when.cast::<Unread>(), answer.cast()]).await;
@@ -40,7 +40,7 @@ pub(super) async fn watch(this: Ref<Escrow>, number: u64, answer: Promise<Status
         None => escrow.heed(this, number, when),
         // The try may have been given another `when`.
         Some(_) => {
-            (escrow.conditions.get(&number) == Some(when)).then(|| escrow.forget_condition(number)).and(None)
+            (escrow.conditions.of(number) == Some(when)).then(|| escrow.conditions.forget(number)).and(None)
         }
     });
     if let Some(due) = due
@@ -54,10 +54,10 @@ impl Escrow {
     /// Acts on a condition that has settled. Returns when the try is due, if it still lacks a vote.
     pub(super) fn heed(&mut self, this: Ref<Self>, number: u64, when: Promise) -> Option<Moment> {
         let verdict = verdict(when);
-        if verdict.is_some() && (!self.may_decide(number) || self.is_revived(number)) {
+        if verdict.is_some() && (!self.recovery.may_decide(number) || self.is_revived(number)) {
             return None;
         }
-        self.forget_condition(number);
+        self.conditions.forget(number);
         let verdict = verdict?;
         if verdict.as_ref().is_err_and(|error| self.is_loss(number, error)) {
             self.lose_when(number);
@@ -79,7 +79,7 @@ impl Escrow {
     }
 
     pub(super) fn has_open_when(&self, number: u64) -> bool {
-        let when = self.conditions.get(&number).or_else(|| self.waiting.get(&number).map(|it| it.when));
+        let when = self.conditions.of(number).or_else(|| self.earlier.waiting.get(&number).map(|it| it.when));
         when.is_some_and(|when| verdict(when).is_none())
     }
 }

@@ -7,11 +7,10 @@
 //! may lack such tries.
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement_core::escrow::Duties;
 
 use super::{
     Act, Courier, Escrow, Task,
-    attempt::{Event, Life, Try},
+    attempt::{Event, Try},
     links::{Flow, Link},
     round::{Round, find},
     witnessed::{Fact, IN_LOG},
@@ -89,11 +88,56 @@ impl Search {
     }
 }
 
+/// How it stands with witnesses.
+#[section]
+#[derive(Default)]
+#[serde(transparent)]
+pub(super) struct Witnessing {
+    pub state: Witnesses,
+    /// The row 0, unless version 0.6 was the last to run it, and [another](super::migrate::left_inside::SOUGHT) unless 0.7 was.
+    #[map(name = "has_witnesses")]
+    pub upgrades: Map<u8, ()>,
+    /// One row, once it has [sought a witness](super::recruiting) among the members.
+    #[map(name = "recruited_at")]
+    pub recruited_at: Map<u8, Moment>,
+}
+
+impl Witnessing {
+    fn end_silence(&mut self) {
+        if std::mem::take(&mut self.state.silent_in) != 0 {
+            NO_WITNESS.clear("escrow");
+        }
+    }
+
+    /// Refuses a try that would only wait, with its money on hold.
+    pub fn check(&self, attempt: &Try) -> Result<()> {
+        if self.state.silent_in != 0 && attempt.is_inside() {
+            let why = "a settlement within one kernel needs another kernel as its witness, and none answers";
+            return Err(Cause::LedgerUnavailable.refusal(why));
+        }
+        Ok(())
+    }
+
+    /// For a new escrow.
+    pub fn skip_upgrades(&mut self) {
+        self.upgrades.insert(&0, &());
+        self.upgrades.insert(&super::migrate::left_inside::SOUGHT, &());
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.state == Witnesses::default()
+    }
+
+    /// The last try that version 0.6 began.
+    pub fn last_of_0_6(&self) -> u64 {
+        self.state.last_of_0_6
+    }
+}
+
 impl Escrow {
     /// Each ledger that could be a witness, from this name on and round again.
     fn candidates(&self, from: &String) -> impl Iterator<Item = (String, Link)> {
-        let links = self.links.iter_from(from).chain(self.links.iter().take_while(move |(it, _)| it < from));
-        links.map(|(name, row)| (name, unpack::<Link>(&row))).filter(|(_, link)| {
+        self.links.round_from(from).filter(|(_, link)| {
             link.is_remote && link.is_connected && !link.address.is_empty() && !link.awaits_directory()
         })
     }
@@ -103,7 +147,7 @@ impl Escrow {
     }
 
     pub(super) fn has_candidate(&self) -> bool {
-        self.candidates(&self.witnesses.last).next().is_some()
+        self.candidates(&self.witnesses.state.last).next().is_some()
     }
 
     fn can_ask(&self, link: &Link) -> bool {
@@ -111,50 +155,36 @@ impl Escrow {
     }
 
     fn waive_witnesses(&mut self, are_waived: bool) {
-        if std::mem::replace(&mut self.witnesses.are_waived, are_waived) != are_waived {
+        if std::mem::replace(&mut self.witnesses.state.are_waived, are_waived) != are_waived {
             self.log(&Act::Unwitnessed);
         }
     }
 
     /// For when it may have got a directory or a ledger, or been restored.
     pub(super) fn review_witnesses(&mut self) {
-        self.witnesses.lacks_inside &= !self.is_sure();
+        self.witnesses.state.lacks_inside &= !self.is_sure();
         let is_enrolled = self.party().read(Party::is_enrolled);
-        if self.witnesses.are_waived && self.is_sure() && is_enrolled && self.can_be_witnessed() {
+        if self.witnesses.state.are_waived && self.is_sure() && is_enrolled && self.can_be_witnessed() {
             self.waive_witnesses(false);
         }
-        if self.witnesses.silent_in != incarnation() {
-            self.end_silence();
+        if self.witnesses.state.silent_in != incarnation() {
+            self.witnesses.end_silence();
         }
     }
 
     /// After an upgrade.
     pub(super) fn announce_witnesses(&mut self) {
-        if !self.has_witnesses.contains(&0) {
-            self.has_witnesses.insert(&0, &());
-            (self.witnesses.is_unannounced, self.witnesses.last_of_0_6) = (true, self.counts.admitted);
+        if !self.witnesses.upgrades.contains(&0) {
+            self.witnesses.upgrades.insert(&0, &());
+            (self.witnesses.state.is_unannounced, self.witnesses.state.last_of_0_6) =
+                (true, self.counts.admitted);
             self.log(&Act::Witnessed);
-            let at = self.feed.horizon();
+            let at = self.outcomes.feed.horizon();
             self.party().update(|party| party.note_skipped(at));
             self.log(&Act::SkippedAt(at));
             Courier::spawn(self.this(), Task::LogFunded(0));
         }
         self.begin_seeking_inside();
-    }
-
-    fn end_silence(&mut self) {
-        if std::mem::take(&mut self.witnesses.silent_in) != 0 {
-            NO_WITNESS.clear("escrow");
-        }
-    }
-
-    /// Refuses a try that would only wait, with its money on hold.
-    pub(super) fn check_witness(&self, attempt: &Try) -> Result<()> {
-        if self.witnesses.silent_in != 0 && attempt.is_inside() {
-            let why = "a settlement within one kernel needs another kernel as its witness, and none answers";
-            return Err(Cause::LedgerUnavailable.refusal(why));
-        }
-        Ok(())
     }
 
     /// For a try that is inside.
@@ -165,39 +195,21 @@ impl Escrow {
         attempt.apply(Event::NeedsWitness { has_mark });
     }
 
-    /// Version 0.6 gave a try neither a witness nor a keeper. Its deals stay [unmarked](super::unmarked).
-    #[cold]
-    pub(super) fn with_duties(&self, row: Bytes) -> Bytes {
-        let attempt = Try::from_row(row);
-        if attempt.end().is_some() || attempt.parts().iter().any(|it| it.duties.keeps_refund) {
-            return attempt.row;
-        }
-        let terms = self.located(attempt.terms.clone());
-        let head = terms.head(attempt.begun());
-        let fresh = Try::new(attempt.id.clone(), terms, head);
-        let (terms, mut head, mut parts) = attempt.life.into_stored();
-        for (it, first) in parts.iter_mut().zip(fresh.parts()) {
-            it.duties = Duties { keeps_mark: false, may_disagree: false, ..first.duties };
-        }
-        if fresh.is_inside() && self.party().read(Party::is_enrolled) {
-            head.witnessed.get_or_insert_default();
-        }
-        Try { life: Life::resume(terms, head, parts), ..attempt }.to_row()
-    }
-
     /// Whether it is an open deal inside, which began with no witness.
     pub(super) fn lacks_witness(&self, attempt: &Try) -> bool {
         attempt.has_when
             && attempt.end().is_none()
             && attempt.witnessed.is_none()
-            && (0..attempt.parts().len()).all(|part| !self.link(attempt.ledger(part)).is_remote)
+            && (0..attempt.parts().len()).all(|part| !self.links.get(attempt.ledger(part)).is_remote)
     }
 
     /// Only for tries that have come through the queue. A restored ledger asks for no try before its last, so a fact must
     /// overtake no reserve.
     pub(super) fn begin_search(&mut self, this: Ref<Self>, round: &mut Round) {
         let mut facts = Vec::new();
-        for it in round.iter_mut().filter(|it| it.attempt.needs_search() && self.may_decide(it.number)) {
+        for it in
+            round.iter_mut().filter(|it| it.attempt.needs_search() && self.recovery.may_decide(it.number))
+        {
             it.attempt.apply(Event::Sought);
             facts.push((it.number, it.attempt.end()));
         }
@@ -213,7 +225,7 @@ impl Escrow {
                 is_logged: false,
                 recruited: None,
             };
-            if !self.witnesses.is_unannounced {
+            if !self.witnesses.state.is_unannounced {
                 search.recruited = self.begin_recruiting(this);
             }
             if search.recruited.is_none()
@@ -235,7 +247,7 @@ impl Escrow {
         let answered = Vec::from_iter(search.asked.extract_if(.., |it| it.answer.settled().is_some()));
         let witness = answered.iter().find(|it| {
             let objections = it.answer.settled().and_then(|it| wire::read_answer(it, facts.len()).ok());
-            let standing = self.link(&it.ledger).standing;
+            let standing = self.links.get(&it.ledger).standing;
             objections.is_some_and(|it| it.0.is_empty()) && standing.epoch == it.epoch && !standing.is_gone
         });
         let witness = witness.map(|it| it.ledger.as_str());
@@ -243,7 +255,7 @@ impl Escrow {
         let has_no_other = has_waited && !self.party().read(Party::is_enrolled);
         let is_waived = witness.is_none() && (has_no_other || !self.can_be_witnessed());
         if let (None, Some(refused)) = (witness, answered.last()) {
-            self.witnesses.last = format!("{}\0", refused.ledger);
+            self.witnesses.state.last = format!("{}\0", refused.ledger);
         }
         let is_late = has_waited && answered.len() + search.asked.len() > 0;
         let witness =
@@ -253,7 +265,7 @@ impl Escrow {
             return None;
         }
         if search.begun.elapsed() >= PATIENCE {
-            self.witnesses.silent_in = incarnation();
+            self.witnesses.state.silent_in = incarnation();
             NO_WITNESS.raise("escrow");
         }
         if answered.is_empty() {
@@ -264,7 +276,7 @@ impl Escrow {
 
     /// Gives it the announcement, and the facts if the search `is_late` or has no ledger to ask. Returns whether it has the facts.
     fn ask_directory(&mut self, search: &mut Search, is_late: bool) -> bool {
-        let has_ledger = || self.candidates(&self.witnesses.last).any(|(_, link)| self.can_ask(&link));
+        let has_ledger = || self.candidates(&self.witnesses.state.last).any(|(_, link)| self.can_ask(&link));
         let is_elsewhere = || self.party().read(Party::is_directory_here) == Some(false);
         if !search.is_logged && (is_late || !has_ledger()) && self.is_sure() && is_elsewhere() {
             let facts = unpack::<Vec<(u64, Fact)>>(&search.facts).into_iter();
@@ -273,21 +285,22 @@ impl Escrow {
             self.log(&Act::Facts(now(), facts.collect()));
             (search.is_logged, search.receipt) = (true, None);
         }
-        if !search.is_logged && !self.witnesses.is_unannounced {
+        if !search.is_logged && !self.witnesses.state.is_unannounced {
             return false;
         }
         search.receipt =
             search.receipt.filter(|it| !matches!(it.settled(), Some(Err(_)))).or_else(|| self.receipt());
         search.receipt.take_if(|it| it.settled().is_some());
-        self.witnesses.is_unannounced &= search.receipt.is_some();
+        self.witnesses.state.is_unannounced &= search.receipt.is_some();
         search.is_logged && search.receipt.is_none()
     }
 
     fn ask_another(&mut self, search: &mut Search) {
-        if self.witnesses.is_unannounced {
+        if self.witnesses.state.is_unannounced {
             return;
         }
-        let from = search.place.as_ref().map_or(self.witnesses.last.clone(), |last| format!("{last}\0"));
+        let from =
+            search.place.as_ref().map_or(self.witnesses.state.last.clone(), |last| format!("{last}\0"));
         let Some((ledger, link)) = self
             .candidates(&from)
             .find(|(name, link)| self.can_ask(link) && search.asked.iter().all(|it| it.ledger != *name))
@@ -304,16 +317,16 @@ impl Escrow {
         let answer = link.door().with_expiry(3 * PATIENCE).exchange(&ledger, Bytes::from(batch));
         self.index_sent(&ledger, &link, facts.iter().map(|(number, _)| *number));
         self.note_late_refund(&ledger, facts[0].0);
-        self.witnesses.last.clone_from(&ledger);
+        self.witnesses.state.last.clone_from(&ledger);
         search.place = Some(ledger.clone());
         search.asked.push(Asked { ledger, epoch: link.standing.epoch, answer });
     }
 
     fn end_search(&mut self, this: Ref<Self>, facts: Vec<(u64, Fact)>, witness: Option<&str>) {
-        self.end_silence();
+        self.witnesses.end_silence();
         match witness {
             Some(IN_LOG) => {}
-            Some(ledger) => ledger.clone_into(&mut self.witnesses.last),
+            Some(ledger) => ledger.clone_into(&mut self.witnesses.state.last),
             None => self.waive_witnesses(true),
         }
         let mut round = self.take_up(facts.iter().map(|(number, _)| *number).collect());

@@ -129,7 +129,7 @@ impl Escrow {
 
     /// Returns about how many rows that took. Items that follow none in this store are left to be sent again.
     pub(in crate::escrow) fn replay_file(&mut self, id: &str, act: FileAct) -> usize {
-        let (this, known) = (self.this(), self.files.get(id));
+        let (this, known) = (self.this(), self.files.by_id.get(id));
         match (act, known) {
             (FileAct::Sent { payer, ledgers, count, timeout_ms, tellers, pass, is_new }, _) => {
                 let header = Header { payer, ledgers, count, timeout_ms };

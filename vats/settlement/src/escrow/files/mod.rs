@@ -164,6 +164,34 @@ impl File {
     }
 }
 
+/// The files that it has taken.
+#[section]
+#[derive(Default)]
+pub(super) struct Files {
+    #[map(name = "files")]
+    by_id: Map<String, Ref<File>>,
+    #[map(name = "done_files")]
+    done: Map<(Time, String), ()>,
+}
+
+impl Files {
+    pub fn status(&self, id: &str) -> Option<FileStatus> {
+        self.by_id.get(id).map(|file| file.read(|file| file.status.clone()))
+    }
+
+    /// Lets go of a file that was done by then. Returns whether there was none.
+    pub fn forget_one(&mut self, horizon: Time) -> bool {
+        let Some((key, ())) = self.done.iter().next().filter(|((at, _), ())| *at <= horizon) else {
+            return true;
+        };
+        self.done.remove(&key);
+        if self.status(&key.1).is_some_and(|status| status.done) {
+            self.by_id.remove(&key.1);
+        }
+        false
+    }
+}
+
 /// The outcomes of the items after the first `after`, in order. If the next has yet to end, it waits a while for that.
 pub(super) async fn outcomes(
     escrow: Ref<Escrow>,
@@ -172,7 +200,7 @@ pub(super) async fn outcomes(
     limit: Option<usize>,
 ) -> Result<Page<ItemOutcome, u32>> {
     let file =
-        escrow.read(|escrow| escrow.files.get(id)).ok_or_else(|| format!("there is no file `{id}`"))?;
+        escrow.read(|escrow| escrow.files.by_id.get(id)).ok_or_else(|| format!("there is no file `{id}`"))?;
     let first = after.unwrap_or(0);
     let news = file.update(|file| {
         file.news.take_if(|(news, _)| news.settled().is_some());
@@ -238,8 +266,8 @@ impl Escrow {
             count: count as u32,
             timeout_ms: timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS),
         };
-        let is_new = !self.files.contains(id);
-        let file = match self.files.get(id) {
+        let is_new = !self.files.by_id.contains(id);
+        let file = match self.files.by_id.get(id) {
             Some(file) => file,
             None => self.check_currencies(&header).map(|()| self.open_file(id, &header, payer.ledger))?,
         };
@@ -262,10 +290,10 @@ impl Escrow {
     }
 
     fn check_currencies(&self, header: &Header) -> Result<()> {
-        let currency = self.connected(&header.payer.0)?.currency;
+        let currency = self.connections.get(&header.payer.0)?.currency;
         for ledger in &header.ledgers {
             ensure!(
-                self.connected(ledger)?.currency == currency,
+                self.connections.get(ledger)?.currency == currency,
                 "`{ledger}` is in another currency than the payer"
             );
         }
@@ -293,23 +321,7 @@ impl Escrow {
         if self.retention.check(&crate::id::Id::of(id)).is_err() {
             file.update(|file| file.is_too_old.insert(&0, &()));
         }
-        self.files.insert(id, &file);
+        self.files.by_id.insert(id, &file);
         file
-    }
-
-    pub(super) fn file_status(&self, id: &str) -> Option<FileStatus> {
-        self.files.get(id).map(|file| file.read(|file| file.status.clone()))
-    }
-
-    /// Lets go of a file that was done by then. Returns whether there was none.
-    pub(super) fn forget_file(&mut self, horizon: Time) -> bool {
-        let Some((key, ())) = self.done_files.iter().next().filter(|((at, _), ())| *at <= horizon) else {
-            return true;
-        };
-        self.done_files.remove(&key);
-        if self.file_status(&key.1).is_some_and(|status| status.done) {
-            self.files.remove(&key.1);
-        }
-        false
     }
 }

@@ -160,7 +160,8 @@ impl Escrow {
             .read(|file| (file.status.id.clone(), file.teller, file.header.get(&0), file.items.get(&last)));
         let (header, row) = header.zip(row).expect("a file keeps its header and its items");
         // It keeps its lane, so that a file waits in one call.
-        if !self.is_open() || self.find_link(&header.payer.0).is_some_and(|link| link.standing.gap.is_some())
+        if !self.recovery.is_open()
+            || self.links.find(&header.payer.0).is_some_and(|link| link.standing.gap.is_some())
         {
             let begin_at = Moment::now() + PAUSE;
             return Step { begin_at: Some(begin_at), late_at: step.late_at + PAUSE, ..step.clone() };
@@ -215,7 +216,7 @@ impl Escrow {
             (item, self.promise_answer(*number, attempt))
         };
         let answers = lasts.into_values().map(promise).collect();
-        if !self.needs_no_company(&round) {
+        if !self.queue.needs_no_company(&round) {
             self.gather(this, &round);
             self.put_down(&mut round);
         } else if let Some(mut flight) = self.launch(this, round, None) {
@@ -326,7 +327,7 @@ impl Escrow {
         if let Err(reason) = self.retention.check(&id)
             && id
                 .as_item()
-                .and_then(|(file, _)| self.files.get(file))
+                .and_then(|(file, _)| self.files.by_id.get(file))
                 .is_none_or(|file| file.read(|it| it.is_too_old.contains(&0)))
         {
             return Err(Err(reason.into()));
@@ -353,15 +354,15 @@ impl Escrow {
         };
         let head = Head { is_item: true, ..terms.head(Moment::now()) };
         let attempt = Try::new(id, terms, head);
-        self.check_witness(&attempt).map_err(Err)?;
+        self.witnesses.check(&attempt).map_err(Err)?;
         Ok(attempt)
     }
 
     pub(in crate::escrow) fn note_file_done(&mut self, id: &str) {
         let this = self.this();
-        match self.files.get(id).filter(|file| file.update(File::catch_up)) {
+        match self.files.by_id.get(id).filter(|file| file.update(File::catch_up)) {
             Some(file) => file.update(|it| it.go_on(this, file)),
-            None => self.done_files.insert(&(now(), id.to_owned()), &()),
+            None => self.files.done.insert(&(now(), id.to_owned()), &()),
         }
     }
 }

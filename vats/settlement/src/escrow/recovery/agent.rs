@@ -30,7 +30,7 @@ impl EscrowAgent {
         let ledger = caller();
         self.escrow.read(|escrow| {
             let address =
-                |name: &str| escrow.find_link(name).map(|it| it.address).filter(|it| !it.is_empty());
+                |name: &str| escrow.links.find(name).map(|it| it.address).filter(|it| !it.is_empty());
             escrow.check_has_log()?;
             escrow.check_identity(identity)?;
             ensure!(ledger.is_some() && address(&own_name) == ledger, "it does not know this ledger");
@@ -41,7 +41,7 @@ impl EscrowAgent {
     /// Whether it has pruned one of the calling ledger's tries after this one.
     pub fn has_pruned(&self, name: String, identity: u64, after: u64) -> Result<bool> {
         self.address_of(name.clone(), name.clone(), identity)?;
-        Ok(self.escrow.read(|escrow| escrow.forgotten.get(&name) > Some(after)))
+        Ok(self.escrow.read(|escrow| escrow.books.forgotten.get(&name) > Some(after)))
     }
 
     /// An object that can do nothing, for a ledger to watch.
@@ -56,7 +56,7 @@ impl EscrowAgent {
         self.escrow.update(|escrow| {
             escrow.party().read(Party::epoch_if_listening)?;
             escrow.check_identity(identity)?;
-            let link = escrow.find_link(&name).filter(|it| Some(&it.address) == ledger.as_ref());
+            let link = escrow.links.find(&name).filter(|it| Some(&it.address) == ledger.as_ref());
             if link.is_none() && escrow.party().read(Party::is_whole) {
                 return Ok(false);
             }

@@ -24,7 +24,7 @@ const SPAN_TRIES: u64 = 1024;
 /// The settlement after which a book goes on, and the ledger's gap.
 #[record]
 #[derive(Clone, Copy)]
-pub(super) struct Place {
+pub(in crate::escrow) struct Place {
     is_earlier: bool,
     pub after: u64,
     pub gap: u64,
@@ -36,7 +36,7 @@ impl Place {
     }
 }
 
-pub(super) fn page(entries: &[Booked]) -> Option<Bytes> {
+pub(in crate::escrow) fn page(entries: &[Booked]) -> Option<Bytes> {
     (!entries.is_empty()).then(|| pack(&entries))
 }
 
@@ -46,10 +46,28 @@ impl Try {
     }
 }
 
+/// What each ledger's book may have.
+#[section]
+#[derive(Default)]
+pub(in crate::escrow) struct BookIndex {
+    /// The ledgers that have a try in each span of numbers.
+    #[map(name = "spans")]
+    spans: Map<(u64, String), ()>,
+    /// The latest try at each ledger that has been pruned.
+    #[map(name = "forgotten")]
+    pub forgotten: Map<String, u64>,
+}
+
+impl BookIndex {
+    pub fn add(&mut self, ledger: &str, number: u64) {
+        self.spans.insert(&(number / SPAN_TRIES, ledger.to_owned()), &());
+    }
+}
+
 impl Escrow {
     fn dated_page(&self, ledger: &str, entries: &[Booked]) -> Option<Bytes> {
-        let lead = self.leads.get(ledger).unwrap_or(0);
-        let is_beside = |ledger: &str| self.find_link(ledger).is_some_and(|link| !link.is_remote);
+        let lead = self.recovery.leads.get(ledger).unwrap_or(0);
+        let is_beside = |ledger: &str| self.links.find(ledger).is_some_and(|link| !link.is_remote);
         let date = |entry: &Booked| match *entry {
             Booked::End { number, .. } | Booked::Try { number, end: Some(_), .. } => {
                 let attempt = self.attempt(number).filter(|it| it.end() == Some(End::Committed))?;
@@ -73,13 +91,9 @@ impl Escrow {
         (!entries.is_empty()).then(|| crate::resync::pack_page(entries, &dates))
     }
 
-    pub(super) fn index_try(&mut self, ledger: &str, number: u64) {
-        self.spans.insert(&(number / SPAN_TRIES, ledger.to_owned()), &());
-    }
-
     /// No later try has been sent there, unless it has been rebuilt since.
     pub(super) fn end_of_last_span(&self, ledger: &str) -> u64 {
-        self.link(ledger).standing.span * SPAN_TRIES + (SPAN_TRIES - 1)
+        self.links.get(ledger).standing.span * SPAN_TRIES + (SPAN_TRIES - 1)
     }
 
     /// For tries of which the ledger may be hearing for the first time, in order.
@@ -92,19 +106,19 @@ impl Escrow {
         let mut span = link.standing.span;
         for number in numbers {
             if std::mem::replace(&mut span, number / SPAN_TRIES) != span {
-                self.index_try(ledger, number);
+                self.books.add(ledger, number);
             }
         }
         if span > link.standing.span {
-            let mut link = self.link(ledger);
+            let mut link = self.links.get(ledger);
             link.standing.span = span;
-            self.keep_link(ledger, &link);
+            self.links.keep(ledger, &link);
         }
     }
 
     /// A refund is being sent to a payer that may have no hold of it, and may have later tries.
     pub(in crate::escrow) fn note_late_refund(&mut self, ledger: &str, mut number: u64) {
-        let mut link = self.link(ledger);
+        let mut link = self.links.get(ledger);
         let spans = &mut link.standing.late_refunds;
         while let Some((earlier, _)) = spans.pop_if(|(_, newest)| *newest >= number) {
             number = number.min(earlier);
@@ -113,14 +127,14 @@ impl Escrow {
         if spans.len() > MOST_SPANS {
             spans[0].0 = spans.remove(0).0;
         }
-        self.keep_link(ledger, &link);
+        self.links.keep(ledger, &link);
     }
 
     /// Whether one of the try's ledgers is being resynced, or has yet to get a whole book.
     pub(in crate::escrow) fn may_be_booked(&self, number: u64) -> bool {
         let is_recovering = |ledger: &str| {
-            let standing = self.link(ledger).standing;
-            !standing.is_gone && (standing.has_session() || self.owed_books.contains(ledger))
+            let standing = self.links.get(ledger).standing;
+            !standing.is_gone && (standing.has_session() || self.recovery.owed_books.contains(ledger))
         };
         self.attempt(number).is_some_and(|attempt| {
             attempt.terms.parts.iter().any(|part| is_recovering(&part.ledger))
@@ -135,19 +149,20 @@ impl Escrow {
             self.tries.iter_from(&(span * SPAN_TRIES)).next().map_or(self.counts.admitted, |(next, _)| next);
         if next / SPAN_TRIES > span {
             let keys = self
+                .books
                 .spans
                 .iter_from(&(span, String::new()))
                 .map_while(|(key, ())| (key.0 == span).then_some(key));
-            Vec::from_iter(keys).iter().for_each(|key| _ = self.spans.remove(key));
+            Vec::from_iter(keys).iter().for_each(|key| _ = self.books.spans.remove(key));
         }
-        if let Some(witness) = attempt.witness().filter(|it| self.forgotten.get(*it) < Some(number)) {
-            self.forgotten.insert(witness, &number);
+        if let Some(witness) = attempt.witness().filter(|it| self.books.forgotten.get(*it) < Some(number)) {
+            self.books.forgotten.insert(witness, &number);
         }
         for (place, part) in attempt.terms.parts.iter().enumerate() {
             let is_booked = matches!(attempt.booking(place), Booking::Try { .. });
             let matters = is_booked && (attempt.end() == Some(End::Committed) || part.pays());
-            if matters && self.forgotten.get(&part.ledger) < Some(number) {
-                self.forgotten.insert(&part.ledger, &number);
+            if matters && self.books.forgotten.get(&part.ledger) < Some(number) {
+                self.books.forgotten.insert(&part.ledger, &number);
             }
         }
     }
@@ -166,7 +181,7 @@ impl Escrow {
         for &number in holds {
             let attempt = self.attempt(number);
             ensure!(
-                attempt.is_some() || !was_restored || self.forgotten.get(ledger) < Some(number),
+                attempt.is_some() || !was_restored || self.books.forgotten.get(ledger) < Some(number),
                 "{TOO_OLD}"
             );
             (scanned, last) = (scanned + attempt.as_ref().map_or(0, Try::weight), number);
@@ -190,8 +205,9 @@ impl Escrow {
         Ok((self.dated_page(ledger, &Vec::from_iter(ends.into_iter().map(book))), last))
     }
 
-    pub(super) fn start_of_book(&self, ledger: &str, gap: u64, is_earlier: bool) -> Place {
-        let late = self.link(ledger).standing.late_refunds.into_iter().find(|(_, newest)| *newest >= gap);
+    pub(in crate::escrow) fn start_of_book(&self, ledger: &str, gap: u64, is_earlier: bool) -> Place {
+        let late =
+            self.links.get(ledger).standing.late_refunds.into_iter().find(|(_, newest)| *newest >= gap);
         Place {
             is_earlier,
             after: if is_earlier { 0 } else { late.map_or(gap, |(first, _)| gap.min(first - 1)) },
@@ -206,7 +222,7 @@ impl Escrow {
         earlier_since: Option<Time>,
     ) -> Result<(Option<Bytes>, Option<Place>)> {
         let passed = if place.is_earlier { place.gap } else { place.gap.max(place.after) };
-        ensure!(self.forgotten.get(ledger).is_none_or(|last| last <= passed), "{TOO_OLD}");
+        ensure!(self.books.forgotten.get(ledger).is_none_or(|last| last <= passed), "{TOO_OLD}");
         if place.is_earlier {
             return self.page_of_earlier(ledger, place, earlier_since);
         }
@@ -241,7 +257,7 @@ impl Escrow {
             }
             scanned += attempt.weight();
             if std::mem::replace(&mut span, number / SPAN_TRIES) != span
-                && !self.spans.contains(&(span, ledger.to_owned()))
+                && !self.books.spans.contains(&(span, ledger.to_owned()))
             {
                 (number, scanned) = (span * SPAN_TRIES + (SPAN_TRIES - 1), scanned + SCANNED_LEGS / 20);
                 tries = self.tries.iter_after(Some(&number));

@@ -32,13 +32,13 @@ pub const CONDITIONS_GRANT: &str = "conditions";
 
 impl Escrow {
     pub(in crate::escrow) fn is_revived(&self, number: u64) -> bool {
-        number <= self.epoch.after && self.attempt(number).is_some_and(|it| it.any(Stage::Revived))
+        number <= self.recovery.epoch.after && self.attempt(number).is_some_and(|it| it.any(Stage::Revived))
     }
 
     pub(in crate::escrow) fn go_on_funded(&mut self, number: u64) {
         let goes_on = self.attempt(number).is_some_and(|it| it.end().is_none() && !it.any(Stage::Revived));
-        match self.conditions.get(&number) {
-            _ if !goes_on || !self.may_decide(number) => {}
+        match self.conditions.of(number) {
+            _ if !goes_on || !self.recovery.may_decide(number) => {}
             Some(_) if self.has_open_when(number) => {}
             Some(when) => _ = self.heed(self.this(), number, when),
             None => self.lose_when(number),
@@ -50,7 +50,7 @@ impl Escrow {
         matches!(error.code(), Some(Code::PeerRestarted { state_lost: true }))
             && self.attempt(number).is_some_and(|it| {
                 (it.end().is_none() || it.is_deferred())
-                    && (number <= self.epoch.after || it.terms.when_from.is_some())
+                    && (number <= self.recovery.epoch.after || it.terms.when_from.is_some())
             })
     }
 
@@ -152,7 +152,7 @@ impl Vigil {
 
 impl Escrow {
     pub(in crate::escrow) fn refund_unless_repeated(&mut self, this: Ref<Self>, number: u64) {
-        if self.may_decide(number) {
+        if self.recovery.may_decide(number) {
             self.revise(this, number, |attempt| {
                 if attempt.when == Some(LOST_WHEN) {
                     LOST.clear(&attempt.id);

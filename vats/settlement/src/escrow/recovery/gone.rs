@@ -22,19 +22,19 @@ impl Escrow {
             party::trust_operator(self, true);
             return Ok(());
         }
-        let is_it = |name: &String| name == party || self.link(name).address == party;
-        let names = Vec::from_iter(self.links.iter().map(|(name, _)| name).filter(is_it));
+        let is_it = |name: &String| name == party || self.links.get(name).address == party;
+        let names = Vec::from_iter(self.links.names().filter(is_it));
         ensure!(!party.is_empty() && !names.is_empty(), "the escrow knows no ledger `{party}`");
         for name in names {
             // One that has yet to hear from the ledger cannot tell what that has.
-            let standing = self.link(&name).standing;
+            let standing = self.links.get(&name).standing;
             let act = if self.party().read(Party::is_sure) && standing.gap.is_none() && !standing.is_gone {
                 Act::GoneAfter(name.clone(), self.first_open_at(&name), self.last_try_at(&name))
             } else {
                 Act::Gone(name.clone())
             };
             self.part_with(&name);
-            self.begin_session(&name, self.link(&name), 0);
+            self.begin_session(&name, self.links.get(&name), 0);
             self.log(&act);
         }
         Ok(())
@@ -42,9 +42,9 @@ impl Escrow {
 
     pub(super) fn part_with(&mut self, name: &str) {
         self.remove_ledger(name);
-        if let Some(mut link) = self.find_link(name) {
+        if let Some(mut link) = self.links.find(name) {
             (link.standing.is_gone, link.standing.gap) = (true, None);
-            self.keep_link(name, &link);
+            self.links.keep(name, &link);
         }
     }
 
@@ -57,8 +57,8 @@ impl Escrow {
     ) -> Result<()> {
         let may_be_there =
             |it: &Try| it.part_at(name).is_some() || it.awaits_every_report() || self.lacks_witness(it);
-        let first_unsure = self.first_with(self.open_tries(0), may_be_there);
-        let gaps = [self.gaps.get(name), self.find_link(name).and_then(|link| link.standing.gap)];
+        let first_unsure = self.first_with(self.open.from(0), may_be_there);
+        let gaps = [self.recovery.gaps.get(name), self.links.find(name).and_then(|link| link.standing.gap)];
         ensure!(
             insists
                 || first_unsure.unwrap_or(self.counts.admitted + 1) > last
@@ -66,7 +66,7 @@ impl Escrow {
             "its log shows that this store may lack settlements of `{name}`, which is gone; restore a newer backup, or give up \
              those that no other ledger has by `open_without` with \"{DIRECTORY}\""
         );
-        self.confirmed_before.insert(name, &first_open);
+        self.recovery.confirmed_before.insert(name, &first_open);
         self.part_with(name);
         Ok(())
     }
@@ -86,14 +86,14 @@ impl Escrow {
     }
 
     fn first_open_at(&self, ledger: &str) -> u64 {
-        self.first_with(self.open_tries(0), |it| it.part_at(ledger).is_some())
+        self.first_with(self.open.from(0), |it| it.part_at(ledger).is_some())
             .unwrap_or(self.counts.admitted + 1)
     }
 
     fn last_try_at(&self, ledger: &str) -> u64 {
-        let most = self.end_of_last_span(ledger).max(self.epoch.after).min(self.counts.admitted);
+        let most = self.end_of_last_span(ledger).max(self.recovery.epoch.after).min(self.counts.admitted);
         self.first_with((1..=most).rev(), |it| it.part_at(ledger).is_some() || it.witness() == Some(ledger))
-            .max(self.forgotten.get(ledger))
+            .max(self.books.forgotten.get(ledger))
             .unwrap_or(0)
     }
 
@@ -110,6 +110,6 @@ impl Escrow {
                 &Item::End { number, end, tag: secret.tag(number, end), share: None, note: &[] },
             );
         }
-        Ok((self.link(ledger).door().exchange(ledger, batch), last))
+        Ok((self.links.get(ledger).door().exchange(ledger, batch), last))
     }
 }

@@ -3,7 +3,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::Act;
+use super::{Act, Restoration};
 use crate::{escrow::Escrow, party::Role};
 
 const JOINT_LOSS: Alarm = Alarm::new(
@@ -13,23 +13,8 @@ const JOINT_LOSS: Alarm = Alarm::new(
      and call the escrow's `dismiss` with this name.",
 );
 
-impl Escrow {
-    /// For a ledger that asks for its book before it has reported.
-    pub(super) fn note_joint_loss(&mut self, ledger: &str) {
-        if !self.joint_losses.contains(ledger) {
-            self.set_joint_loss(ledger, true);
-            self.log(&Act::JointLoss(ledger.to_owned(), true));
-        }
-    }
-
-    pub(in crate::escrow) fn dismiss_joint_loss(&mut self, ledger: &str) -> Result<()> {
-        ensure!(self.links.contains(ledger), "the escrow has never connected a ledger `{ledger}`");
-        self.set_joint_loss(ledger, false);
-        self.log(&Act::JointLoss(ledger.to_owned(), false));
-        Ok(())
-    }
-
-    pub(super) fn set_joint_loss(&mut self, ledger: &str, stands: bool) {
+impl Restoration {
+    pub fn set_joint_loss(&mut self, ledger: &str, stands: bool) {
         if stands {
             self.joint_losses.insert(ledger, &());
             JOINT_LOSS.raise(ledger);
@@ -37,5 +22,22 @@ impl Escrow {
             self.joint_losses.remove(ledger);
             JOINT_LOSS.clear(ledger);
         }
+    }
+}
+
+impl Escrow {
+    /// For a ledger that asks for its book before it has reported.
+    pub(super) fn note_joint_loss(&mut self, ledger: &str) {
+        if !self.recovery.joint_losses.contains(ledger) {
+            self.recovery.set_joint_loss(ledger, true);
+            self.log(&Act::JointLoss(ledger.to_owned(), true));
+        }
+    }
+
+    pub(in crate::escrow) fn dismiss_joint_loss(&mut self, ledger: &str) -> Result<()> {
+        ensure!(self.links.contains(ledger), "the escrow has never connected a ledger `{ledger}`");
+        self.recovery.set_joint_loss(ledger, false);
+        self.log(&Act::JointLoss(ledger.to_owned(), false));
+        Ok(())
     }
 }

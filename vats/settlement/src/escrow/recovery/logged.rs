@@ -15,7 +15,7 @@ use crate::{
 impl Escrow {
     /// This and the next return how many legs it has.
     pub(super) fn replay_funded(&mut self, number: u64, logged: &[u8]) -> usize {
-        self.unmarked.insert(&number, &true);
+        self.earlier.unmarked.insert(&number, &true);
         self.replay_try(number, logged, |_| {})
     }
 
@@ -39,7 +39,7 @@ impl Escrow {
             it.attempt.apply(Event::Reopened);
         }
         self.tries.insert(&number, &it.attempt.to_row());
-        self.note_open(number);
+        self.open.add(number);
         self.claim_id(&it);
         it.attempt.leg_count as usize
     }

@@ -5,15 +5,14 @@
 mod agent;
 mod book;
 mod deals;
-mod earlier;
 mod gone;
 mod joint;
 mod logged;
 mod reports;
 mod session;
-mod unconfirmed;
 
 pub use agent::{EscrowAgent, EscrowAgentCalls};
+pub(super) use book::{BookIndex, Place, page};
 pub use deals::CONDITIONS_GRANT;
 pub(super) use deals::{LOST_WHEN, Vigil};
 pub(super) use reports::end_a_stray;
@@ -25,7 +24,6 @@ use super::{Escrow, attempt::Event, links::Link};
 use crate::{
     SLICE_ROWS,
     ledger::{LedgerAgent, LedgerAgentCalls},
-    packing::unpack,
     party::{self, DIRECTORY, Gift, Note, Party, Role, SILENT, Tie},
 };
 
@@ -99,7 +97,7 @@ pub(crate) enum Act {
     Ended(Vec<(u64, crate::wire::End)>),
     /// Version 0.6 cannot read this, so a store of that recovers only once it is upgraded.
     Witnessed,
-    /// A [deal of version 0.6](super::unmarked), with its ID and terms.
+    /// A [deal of version 0.6](super::migrate::unmarked), with its ID and terms.
     Funded(u64, Bytes),
     /// For tries that have no ledger as their [witness](super::witnesses).
     Facts(Time, Vec<(u64, super::witnessed::Fact, Bytes)>),
@@ -140,6 +138,95 @@ impl Link {
     }
 }
 
+/// How far it and its ledgers have come since a restore.
+#[section]
+#[derive(Default)]
+#[serde(transparent)]
+pub(super) struct Restoration {
+    epoch: Epoch,
+    /// The tries that wait for their ledgers' reports, since a restore.
+    #[map(name = "unjudged")]
+    unjudged: Map<u64, ()>,
+    /// The open deals that a recovery has found undecided, and in which history.
+    #[map(name = "found_undecided")]
+    found_undecided: Map<u64, u64>,
+    /// The ends that the log has given back, until their deals are judged.
+    #[map(name = "logged_ends")]
+    logged_ends: Map<u64, Bytes>,
+    /// The ledgers that were [lost together with it](joint), until its operator has seen that.
+    #[map(name = "joint_losses")]
+    joint_losses: Map<String, ()>,
+    /// By how many milliseconds each ledger's wall clock was known to be ahead, at its last greeting.
+    #[map(name = "leads")]
+    leads: Map<String, i64>,
+    /// Each ledger's gap, until all have reported. One that has may yet be given more, which a backup would lack.
+    #[map(name = "gaps")]
+    gaps: Map<String, u64>,
+    /// The ledgers that have asked for a book, until they have had a whole one.
+    #[map(name = "owed_books")]
+    owed_books: Map<String, ()>,
+    /// Those that were connected after `gone`, until the holds that they kept have been ended.
+    #[map(name = "returned")]
+    returned: Map<String, ()>,
+    /// By the log, each of these had confirmed every earlier try when it was gone.
+    #[map(name = "confirmed_before")]
+    confirmed_before: Map<String, u64>,
+    /// What ledgers have reported of tries whose terms have not come.
+    #[map(name = "strays")]
+    strays: Map<(u64, String), Bytes>,
+}
+
+impl Restoration {
+    pub fn is_open(&self) -> bool {
+        self.epoch.open_in == incarnation()
+    }
+
+    /// A try that was open in a backup may have ended in the history that was lost.
+    pub fn may_decide(&self, number: u64) -> bool {
+        self.epoch.history == incarnation() && (number > self.epoch.after || !self.unjudged.contains(&number))
+    }
+
+    /// Whether this history's recovery has found that the deal had not ended.
+    pub fn was_found_undecided(&self, number: u64) -> bool {
+        self.found_undecided.get(&number) == Some(incarnation())
+    }
+
+    pub fn note_finished(&mut self, number: u64) {
+        if number <= self.epoch.after {
+            self.found_undecided.remove(&number);
+        }
+    }
+
+    pub fn is_open_in(&self, history: u64) -> bool {
+        self.epoch.open_in == history
+    }
+
+    /// Whether its open tries were put in doubt in this history.
+    pub fn is_current(&self, history: u64) -> bool {
+        self.epoch.history == history
+    }
+
+    /// The last try from before its latest restore, or zero.
+    pub fn last_earlier(&self) -> u64 {
+        self.epoch.after
+    }
+
+    pub fn has_revoked(&self) -> bool {
+        self.epoch.has_revoked
+    }
+
+    /// For a crank that has changed a try.
+    pub fn note_change(&mut self) {
+        self.epoch.changes += u64::from(self.epoch.history == incarnation());
+    }
+
+    /// For a ledger that is connected after it was gone.
+    pub fn note_returned(&mut self, ledger: &str) {
+        self.returned.insert(ledger, &());
+        self.confirmed_before.remove(ledger);
+    }
+}
+
 impl Role for Escrow {
     type Act = Act;
 
@@ -156,7 +243,7 @@ impl Role for Escrow {
     }
 
     fn progress(&self) -> u64 {
-        self.epoch.changes
+        self.recovery.epoch.changes
     }
 
     fn replay(&mut self, act: Act, insists: bool) -> Result<usize> {
@@ -169,16 +256,21 @@ impl Role for Escrow {
                 return Ok(ledgers.len());
             }
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
-            Act::Unwitnessed => self.witnesses.are_waived = true,
+            Act::Unwitnessed => self.witnesses.state.are_waived = true,
             Act::Ended(ends) => {
-                ends.iter()
-                    .for_each(|(number, end)| self.logged_ends.insert(number, &crate::packing::pack(end)));
+                ends.iter().for_each(|(number, end)| {
+                    self.recovery.logged_ends.insert(number, &crate::packing::pack(end))
+                });
                 return Ok(ends.len());
             }
             Act::Witnessed => {}
-            Act::LastInside(outcome) => self.witnesses.lacks_inside |= self.feed.last() < outcome,
-            Act::InsideLogged(left_out) => self.witnesses.lacks_inside = self.feed.last() < left_out,
-            Act::JointLoss(ledger, stands) => self.set_joint_loss(&ledger, stands),
+            Act::LastInside(outcome) => {
+                self.witnesses.state.lacks_inside |= self.outcomes.feed.last() < outcome
+            }
+            Act::InsideLogged(left_out) => {
+                self.witnesses.state.lacks_inside = self.outcomes.feed.last() < left_out
+            }
+            Act::JointLoss(ledger, stands) => self.recovery.set_joint_loss(&ledger, stands),
             Act::Facts(at, facts) => return Ok(facts.iter().map(|it| self.replay_fact(at, it)).sum()),
             Act::SkippedAt(at) => self.party().update(|party| party.note_skipped(at)),
             Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
@@ -192,22 +284,20 @@ impl Role for Escrow {
             Act::File(id, act) => return Ok(self.replay_file(&id, act)),
             Act::Gift(gift) => {
                 self.party().update(|party| party.replay_gift(&gift));
-                self.epoch.has_revoked |= matches!(gift, Gift::Revoked(_));
+                self.recovery.epoch.has_revoked |= matches!(gift, Gift::Revoked(_));
             }
             Act::Split(ledger, split) => {
-                self.splits.insert(&ledger, &split);
-                self.has_splits = true;
+                self.splits.set(&ledger, &split);
             }
             Act::Upgraded => self.party().update(Party::replay_upgrade),
-            Act::PayByName(allowed) => self.pays_by_name = allowed,
+            Act::PayByName(allowed) => self.payees.are_allowed = allowed,
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
         }
         Ok(1)
     }
 
     fn ties(&self, after: Option<&Tie>) -> Vec<(Tie, u64)> {
-        let links =
-            self.links.iter_after(after.map(|tie| &tie.1)).map(|(name, row)| (name, unpack::<Link>(&row)));
+        let links = self.links.after(after.map(|tie| &tie.1));
         let met = links.filter(|(_, link)| !link.address.is_empty() || link.standing.is_stranger);
         let show = |(name, link): (String, Link)| match link.standing {
             // No roll call waits for a name.
@@ -218,17 +308,17 @@ impl Role for Escrow {
     }
 
     fn suspect(&mut self, (address, name): &Tie) {
-        if self.find_link(name).is_none_or(|link| link.address.is_empty()) {
+        if self.links.find(name).is_none_or(|link| link.address.is_empty()) {
             self.party().update(|party| party.end_wait(&(name.clone(), name.clone())));
             let standing = Standing { gap: Some(0), is_stranger: true, ..Standing::default() };
-            self.keep_link(name, &Link { standing, ..Link::closed(address, None) });
+            self.links.keep(name, &Link { standing, ..Link::closed(address, None) });
             self.log(&Act::Suspect((address.clone(), name.clone())));
         }
     }
 
     fn doubt_slice(&mut self, from: u64) -> Option<u64> {
         let mut load = super::gather::Load::default();
-        let rest = self.open_tries(from).find(|number| !load.add(self.in_hand(*number)));
+        let rest = self.open.from(from).find(|number| !load.add(self.in_hand(*number)));
         for it in &mut load.round {
             let needs_witness = self.lacks_witness(&it.attempt);
             it.attempt.apply(Event::Doubted { needs_witness });
@@ -239,16 +329,16 @@ impl Role for Escrow {
     }
 
     fn ask_if_pruned(&self, (address, name): &Tie) -> Option<Promise<bool>> {
-        let standing = Some(self.link(name).standing).filter(|it| !it.is_gone && !it.is_stranger)?;
-        let gap = standing.gap.or(self.gaps.get(name)).unwrap_or(self.counts.admitted);
+        let standing = Some(self.links.get(name).standing).filter(|it| !it.is_gone && !it.is_stranger)?;
+        let gap = standing.gap.or(self.recovery.gaps.get(name)).unwrap_or(self.counts.admitted);
         Some(vatkeep_sdk::granted::<LedgerAgent>(address, party::GRANT).has_pruned(name, gap))
     }
 
     fn ask_for_tries(&mut self, (_, name): &Tie, floor: u64) {
-        let mut link = self.link(name);
+        let mut link = self.links.get(name);
         link.standing.floor = floor;
         if !link.standing.is_gone {
-            link.standing.gap.get_or_insert(self.gaps.get(name).unwrap_or(self.counts.admitted));
+            link.standing.gap.get_or_insert(self.recovery.gaps.get(name).unwrap_or(self.counts.admitted));
         }
         self.await_report(name, link);
     }
@@ -264,20 +354,20 @@ impl Role for Escrow {
         let (epoch, is_sure, key) =
             self.party().read(|party| (party.epoch_if_listening().ok(), party.is_sure(), party.key()));
         self.secrets.insert(&0, &key);
-        if let Some(epoch) = epoch.filter(|_| self.epoch.history != incarnation()) {
+        if let Some(epoch) = epoch.filter(|_| self.recovery.epoch.history != incarnation()) {
             // It has passed its epoch only if it has had a report from a history that no directory knew.
             let is_past = epoch > 0 && epoch < self.counts.admitted;
             self.skip_to(if is_past { party::next_epoch(self.counts.admitted, 1) } else { epoch });
         }
-        self.epoch.history = epoch.map_or(0, |_| incarnation());
-        self.epoch.open_in = if is_sure { incarnation() } else { 0 };
+        self.recovery.epoch.history = epoch.map_or(0, |_| incarnation());
+        self.recovery.epoch.open_in = if is_sure { incarnation() } else { 0 };
         self.tidy_if_whole();
         self.review_witnesses();
         if is_sure { CLOSED.raise_on_restore("escrow") } else { CLOSED.raise("escrow") }
     }
 
     fn unrecoverable(&self) -> Option<&'static str> {
-        (self.witnesses.are_waived || self.witnesses.lacks_inside).then_some(UNWITNESSED)
+        (self.witnesses.state.are_waived || self.witnesses.state.lacks_inside).then_some(UNWITNESSED)
     }
 }
 
@@ -296,23 +386,14 @@ impl Escrow {
         self.review();
     }
 
-    pub(super) fn is_open(&self) -> bool {
-        self.epoch.open_in == incarnation()
-    }
-
-    /// A try that was open in a backup may have ended in the history that was lost.
-    pub(super) fn may_decide(&self, number: u64) -> bool {
-        self.epoch.history == incarnation() && (number > self.epoch.after || !self.unjudged.contains(&number))
-    }
-
     fn skip_to(&mut self, number: u64) {
         self.counts.admitted = self.counts.admitted.max(number);
-        self.epoch.after = self.counts.admitted;
+        self.recovery.epoch.after = self.counts.admitted;
     }
 
     pub(super) fn await_report(&mut self, name: &str, link: Link) {
         if let Some(gap) = link.standing.gap {
-            self.gaps.insert(name, &gap);
+            self.recovery.gaps.insert(name, &gap);
             let why = if link.standing.is_stranger { STRANGER } else { SILENT };
             self.party().update(|party| party.wait(&link.tie(name), why, false));
         }

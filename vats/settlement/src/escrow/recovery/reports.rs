@@ -54,21 +54,19 @@ impl InHand {
 
 impl Escrow {
     pub(super) fn put_in_doubt(&mut self, InHand { number, attempt }: &InHand) {
-        self.unjudged.insert(number, &());
+        self.recovery.unjudged.insert(number, &());
         if attempt.awaits_every_report() {
-            self.owe(EVERY_LEDGER, *number);
+            self.links.owe(EVERY_LEDGER, *number);
         }
         for part in &attempt.terms.parts {
-            self.owe(&part.ledger, *number);
-            self.index_try(&part.ledger, *number);
+            self.links.owe(&part.ledger, *number);
+            self.books.add(&part.ledger, *number);
         }
     }
 
     fn owed_after(&self, ledger: &str, after: u64) -> impl Iterator<Item = u64> {
-        let [mut own, mut common] = [ledger, EVERY_LEDGER].map(|ledger| {
-            let owed = self.owed.iter_after(Some(&(ledger.to_owned(), after)));
-            owed.map_while(move |((its, number), ())| (its == ledger).then_some(number)).fuse().peekable()
-        });
+        let [mut own, mut common] =
+            [ledger, EVERY_LEDGER].map(|ledger| self.links.owed_after(ledger, after).fuse().peekable());
         std::iter::from_fn(move || {
             let next = *own.peek().into_iter().chain(common.peek()).min()?;
             own.next_if_eq(&next).or(common.next_if_eq(&next))
@@ -78,7 +76,7 @@ impl Escrow {
     /// A page of the undecided tries before the ledger's gap, with the marks that they need, and the last number that was looked at.
     /// The second list has the deals of which it can only be the witness.
     pub(super) fn undecided_at(&self, ledger: &str, after: u64) -> (Vec<u64>, Vec<u64>, Option<u64>) {
-        let (gap, mut load) = (self.link(ledger).standing.gap, Load::default());
+        let (gap, mut load) = (self.links.get(ledger).standing.gap, Load::default());
         let before_gap = self.owed_after(ledger, after).take_while(|number| Some(*number) <= gap);
         let last = before_gap.take(PAGE_LEGS / 2).take_while(|number| load.add(self.in_hand(*number))).last();
         let numbers = |it: &InHand| {
@@ -99,11 +97,11 @@ impl Escrow {
 
     /// Returns the page's last number.
     pub(super) fn take_report(&mut self, ledger: &str, page: &[u8], is_whole: bool) -> Result<Option<u64>> {
-        let ((rows, dates), lead) = (read_report(page)?, self.leads.get(ledger).unwrap_or(0));
+        let ((rows, dates), lead) = (read_report(page)?, self.recovery.leads.get(ledger).unwrap_or(0));
         let date = |number| dates.get(&number).map(|it| Time(it.at.0.saturating_sub_signed(lead)).min(now()));
         let is_sound = rows.len() <= PAGE_LEGS && rows.is_sorted_by(|one, other| one.number < other.number);
         ensure!(is_sound, "its report is too long, or out of order");
-        let (link, secret, last) = (self.link(ledger), self.secret(), rows.last().map(|it| it.number));
+        let (link, secret, last) = (self.links.get(ledger), self.secret(), rows.last().map(|it| it.number));
         if let Some(refund) = rows.iter().find(|it| matches!(it.said, Said::Ended(End::Refunded, _))) {
             // It may be a mark, which is booked with the try before it.
             self.note_late_refund(ledger, refund.number.max(2) - 1);
@@ -120,7 +118,9 @@ impl Escrow {
                 continue;
             }
             let found = match self.attempt(number) {
-                Some(attempt) => self.unjudged.contains(&number).then_some(InHand { number, attempt }),
+                Some(attempt) => {
+                    self.recovery.unjudged.contains(&number).then_some(InHand { number, attempt })
+                }
                 None => self.rebuild(ledger, row, is_whole, &secret).inspect(|_| fetched += 1),
             };
             let Some((part, mut it)) = found.and_then(|it| Some((it.attempt.part_at(ledger)?, it))) else {
@@ -139,11 +139,7 @@ impl Escrow {
             }
             if it.attempt.is_finished() {
                 self.judge(&mut it);
-                it.attempt
-                    .terms
-                    .parts
-                    .iter()
-                    .for_each(|part| _ = self.owed.remove(&(part.ledger.clone(), number)));
+                it.attempt.terms.parts.iter().for_each(|part| self.links.clear_owed(&part.ledger, number));
             }
             round.push(it);
         }
@@ -168,26 +164,26 @@ impl Escrow {
         let is_new = !self.tries.contains(&number);
         let mut it = if is_new {
             let (id, terms) = secret.unseal_with_id(number, sealed)?;
-            let is_pruned = terms.parts.iter().any(|it| self.forgotten.get(&it.ledger) >= Some(number));
+            let is_pruned = terms.parts.iter().any(|it| self.books.forgotten.get(&it.ledger) >= Some(number));
             (!is_pruned).then(|| self.lost_try(number, id, terms))?
         } else {
             self.in_hand(number)?
         };
         at.into_iter().for_each(|at| it.attempt.date_beside(at));
-        if !is_new && !self.unjudged.contains(&number) {
+        if !is_new && !self.recovery.unjudged.contains(&number) {
             // The witness on whose word it was judged may have had the fact later.
             self.tries.insert(&number, &it.attempt.to_row());
             return None;
         }
         it.attempt.apply(Event::Testified(fact, ledger.to_owned()));
-        self.index_try(ledger, number);
+        self.books.add(ledger, number);
         if is_new {
             it.attempt.terms.parts.iter().for_each(|part| self.suspect_if_unknown(&part.ledger));
-            self.note_open(number);
+            self.open.add(number);
             self.put_in_doubt(&it);
         }
         // Its own ledgers may have reported already, so this one's session judges it too.
-        self.owe(ledger, number);
+        self.links.owe(ledger, number);
         if it.attempt.outcome() == Outcome::Pending {
             self.claim_id(&it);
         }
@@ -196,7 +192,7 @@ impl Escrow {
     }
 
     fn lost_try(&mut self, number: u64, id: Id, terms: Terms) -> InHand {
-        if number > self.epoch.after {
+        if number > self.recovery.epoch.after {
             self.skip_to(next_epoch(number.max(self.counts.admitted), 1));
         }
         self.unknown_try(number, id, terms)
@@ -211,9 +207,9 @@ impl Escrow {
     }
 
     fn suspect_if_unknown(&mut self, ledger: &str) {
-        if self.find_link(ledger).is_none_or(|it| it.address.is_empty() && !it.standing.is_stranger) {
+        if self.links.find(ledger).is_none_or(|it| it.address.is_empty() && !it.standing.is_stranger) {
             self.suspect(&(String::new(), ledger.to_owned()));
-            self.await_report(ledger, self.link(ledger));
+            self.await_report(ledger, self.links.get(ledger));
         }
     }
 
@@ -222,10 +218,12 @@ impl Escrow {
         let Reported { number, said, id, sealed } = row;
         let Some(terms) = secret.unseal(number, &id, &sealed) else {
             let whole_in = is_whole.then(incarnation);
-            self.strays.insert(&(number, ledger.to_owned()), &pack(&(said, whole_in)));
+            self.recovery.strays.insert(&(number, ledger.to_owned()), &pack(&(said, whole_in)));
             return None;
         };
-        if self.forgotten.get(ledger) >= Some(number) || terms.parts.iter().all(|it| it.ledger != ledger) {
+        if self.books.forgotten.get(ledger) >= Some(number)
+            || terms.parts.iter().all(|it| it.ledger != ledger)
+        {
             return None;
         }
         let mut it = self.lost_try(number, id, terms);
@@ -233,13 +231,13 @@ impl Escrow {
             let other = it.attempt.terms.parts[part].ledger.clone();
             self.suspect_if_unknown(&other);
             if !it.attempt.terms.parts[part].keeps_terms
-                && let Some(stray) = self.strays.remove(&(number, other))
+                && let Some(stray) = self.recovery.strays.remove(&(number, other))
             {
                 let (said, whole_in): Stray = unpack(&stray);
                 it.hear_report(part, said, whole_in == Some(incarnation()), false, secret);
             }
         }
-        self.note_open(number);
+        self.open.add(number);
         self.put_in_doubt(&it);
         Some(it)
     }
@@ -266,7 +264,7 @@ impl Escrow {
         let is_listed = |other: u64| match self.attempt(other) {
             _ if listed.contains(&other) => true,
             Some(it) => it.outcome() != Outcome::Pending || it.end() == Some(End::Committed),
-            None => !self.unjudged.contains(&other),
+            None => !self.recovery.unjudged.contains(&other),
         };
         let holder = self.numbers.get(&key);
         if holder.is_some_and(|other| other != number && is_listed(other)) {
@@ -282,7 +280,7 @@ impl Escrow {
     fn take_mark(&mut self, InHand { number, attempt }: &InHand) -> Option<usize> {
         let mark = self.secret().mark(*number);
         let has_mark = |part: &Part| {
-            let stray = self.strays.remove(&(*number + 1, part.ledger.clone()));
+            let stray = self.recovery.strays.remove(&(*number + 1, part.ledger.clone()));
             stray.is_some_and(|row| matches!(unpack::<Stray>(&row).0, Said::Ended(_, tag) if tag == mark))
         };
         attempt.terms.parts.iter().position(has_mark)
@@ -290,22 +288,22 @@ impl Escrow {
 
     /// For a try of which every ledger has reported.
     fn judge(&mut self, it: &mut InHand) {
-        self.unjudged.remove(&it.number);
+        self.recovery.unjudged.remove(&it.number);
         if it.attempt.witnessed.is_some() {
-            self.owed.remove(&(EVERY_LEDGER.to_owned(), it.number));
+            self.links.clear_owed(EVERY_LEDGER, it.number);
         }
         let is_remote =
-            Vec::from_iter(it.attempt.terms.parts.iter().map(|part| self.link(&part.ledger).is_remote));
+            Vec::from_iter(it.attempt.terms.parts.iter().map(|part| self.links.get(&part.ledger).is_remote));
         let mut findings =
             Findings { is_remote: &is_remote, may_be_said: it.attempt.terms.is_early, ..Findings::default() };
         if it.attempt.has_when {
             findings.marked = self.take_mark(it);
-            findings.logged_end = self.logged_ends.remove(&it.number).map(|end| unpack(&end));
-            findings.is_logged_funded = self.unmarked.get(&it.number) == Some(true);
+            findings.logged_end = self.recovery.logged_ends.remove(&it.number).map(|end| unpack(&end));
+            findings.is_logged_funded = self.earlier.unmarked.get(&it.number) == Some(true);
         }
         it.attempt.apply(Event::Judged(findings));
         if it.attempt.end().is_none() {
-            self.found_undecided.insert(&it.number, &incarnation());
+            self.recovery.found_undecided.insert(&it.number, &incarnation());
         }
         if it.attempt.outcome() == Outcome::Pending {
             self.claim_id(it);
@@ -318,8 +316,9 @@ impl Escrow {
     fn judge_all(&mut self, mut round: Round) {
         let this = self.this();
         let (has_reported, unjudged) =
-            (|ledger: &str| self.link(ledger).standing.gap.is_none(), &self.unjudged);
-        let have_all = std::cell::LazyCell::new(|| self.gaps.iter().all(|(ledger, _)| has_reported(&ledger)));
+            (|ledger: &str| self.links.get(ledger).standing.gap.is_none(), &self.recovery.unjudged);
+        let have_all =
+            std::cell::LazyCell::new(|| self.recovery.gaps.iter().all(|(ledger, _)| has_reported(&ledger)));
         round.retain(move |it| {
             unjudged.contains(&it.number)
                 && (!it.attempt.awaits_every_report() || *have_all)
@@ -329,8 +328,8 @@ impl Escrow {
             self.judge(it);
             for part in 0..it.attempt.parts().len() {
                 let ledger = &it.attempt.terms.parts[part].ledger;
-                if self.link(ledger).standing.is_gone {
-                    let had_confirmed = Some(it.number) < self.confirmed_before.get(ledger);
+                if self.links.get(ledger).standing.is_gone {
+                    let had_confirmed = Some(it.number) < self.recovery.confirmed_before.get(ledger);
                     it.attempt.apply(Event::Gone { part, had_confirmed });
                 }
             }
@@ -343,9 +342,9 @@ impl Escrow {
 
     /// For a ledger that has reported. Returns where to go on from.
     pub(super) fn judge_slice(&mut self, ledger: &str, after: u64) -> Option<u64> {
-        let (mut link, mut load) = (self.link(ledger), Load::default());
+        let (mut link, mut load) = (self.links.get(ledger), Load::default());
         link.standing.gap = None;
-        self.keep_link(ledger, &link);
+        self.links.keep(ledger, &link);
         let last = self.owed_after(ledger, after).take_while(|number| load.add(self.in_hand(*number))).last();
         self.judge_all(load.round);
         last.or_else(|| self.end_wait(ledger))
@@ -354,12 +353,12 @@ impl Escrow {
     /// The same for one that is gone for good. What it had yet to vote on or to free is dropped, and its commits stay listed.
     pub(super) fn abandon_slice(&mut self, ledger: &str, after: u64) -> Option<u64> {
         let mut load = Load::default();
-        let last = self.open_tries(after + 1).take_while(|number| load.add(self.in_hand(*number))).last();
+        let last = self.open.from(after + 1).take_while(|number| load.add(self.in_hand(*number))).last();
         let parts =
             Vec::from_iter(load.round.iter().filter_map(|it| Some((it.number, it.attempt.part_at(ledger)?))));
         self.judge_all(load.round);
         for (number, part) in parts {
-            if self.may_decide(number) {
+            if self.recovery.may_decide(number) {
                 self.revise(self.this(), number, |attempt| {
                     attempt.apply(Event::Gone { part, had_confirmed: false })
                 });
@@ -369,7 +368,7 @@ impl Escrow {
     }
 
     fn end_wait(&mut self, ledger: &str) -> Option<u64> {
-        let tie = self.link(ledger).tie(ledger);
+        let tie = self.links.get(ledger).tie(ledger);
         self.party().update(|party| party.end_wait(&tie));
         self.tidy_if_whole();
         None
@@ -377,8 +376,10 @@ impl Escrow {
 
     pub(super) fn tidy_if_whole(&mut self) {
         if self.party().read(Party::is_whole) {
-            Vec::from_iter(self.gaps.iter()).iter().for_each(|(ledger, _)| _ = self.gaps.remove(ledger));
-            if self.strays.iter().next().is_some() {
+            Vec::from_iter(self.recovery.gaps.iter())
+                .iter()
+                .for_each(|(ledger, _)| _ = self.recovery.gaps.remove(ledger));
+            if self.recovery.strays.iter().next().is_some() {
                 Courier::spawn(self.this(), Task::EndStrays);
             }
         }
@@ -393,8 +394,8 @@ type Stray = (Said, Option<u64>);
 pub(in crate::escrow) async fn end_a_stray(this: Ref<Escrow>) -> bool {
     let next = this.read(|escrow| {
         let ((number, _), _) =
-            escrow.strays.iter().next().filter(|_| escrow.party().read(Party::is_whole))?;
-        let rows = escrow.strays.iter().take_while(|(key, _)| key.0 == number);
+            escrow.recovery.strays.iter().next().filter(|_| escrow.party().read(Party::is_whole))?;
+        let rows = escrow.recovery.strays.iter().take_while(|(key, _)| key.0 == number);
         let rows = Vec::from_iter(rows.map(|((_, ledger), row)| (ledger, unpack::<Stray>(&row).0)));
         let (secret, is_lost) = (escrow.secret(), escrow.attempt(number).is_none());
         let tagged = |(_, said): &(String, Said)| match *said {
@@ -405,7 +406,7 @@ pub(in crate::escrow) async fn end_a_stray(this: Ref<Escrow>) -> bool {
         let batch = pack(&Item::End { number, end, tag: secret.tag(number, end), share: None, note: &[] });
         let mut sent = Vec::new();
         for (ledger, said) in rows.iter().filter(|_| is_lost) {
-            let link = escrow.link(ledger);
+            let link = escrow.links.get(ledger);
             if matches!(said, Said::Held | Said::Unscreened) && !link.standing.is_gone {
                 sent.push(link.door().exchange(ledger, &batch));
             }
@@ -420,7 +421,7 @@ pub(in crate::escrow) async fn end_a_stray(this: Ref<Escrow>) -> bool {
     if join_all(&sent).await.iter().any(Result::is_err) {
         pause(u32::BITS).await;
     } else if history == incarnation() {
-        this.update(|escrow| keys.iter().for_each(|key| _ = escrow.strays.remove(key)));
+        this.update(|escrow| keys.iter().for_each(|key| _ = escrow.recovery.strays.remove(key)));
         sleep(Duration::ZERO).await;
     }
     true

@@ -84,7 +84,7 @@ impl Escrow {
     pub(in crate::escrow) fn begin_session(&mut self, ledger: &str, mut link: Link, failures: u32) {
         let (mark, history) = (random(), incarnation());
         (link.flow, link.standing.session) = (Flow::Failing, mark);
-        self.keep_link(ledger, &link);
+        self.links.keep(ledger, &link);
         if failures > 0 {
             IN_DOUBT.raise(ledger);
         }
@@ -118,19 +118,19 @@ impl Escrow {
     }
 
     fn after_greeting(&mut self, ledger: &str, greeting: &Greeting, asked: Time) -> Result<Option<Step>> {
-        let mut link = self.link(ledger);
+        let mut link = self.links.get(ledger);
         ensure!(
             greeting.epoch >= link.standing.floor,
             "a process that a later restore has replaced answers for it"
         );
         link.standing.epoch = greeting.epoch;
         let lead = greeting.now.map_or(0, |its| its.0.wrapping_sub(its.max(asked).min(now()).0) as i64);
-        self.leads.insert(ledger, &lead);
+        self.recovery.leads.insert(ledger, &lead);
         match greeting.gap {
-            Some(_) => self.owed_books.insert(ledger, &()),
-            None => _ = self.owed_books.remove(ledger),
+            Some(_) => self.recovery.owed_books.insert(ledger, &()),
+            None => _ = self.recovery.owed_books.remove(ledger),
         }
-        self.keep_link(ledger, &link);
+        self.links.keep(ledger, &link);
         // What only a ledger beside the escrow had, a witness has too.
         if link.is_remote && link.standing.gap.is_some() && greeting.gap.is_some() {
             self.note_joint_loss(ledger);
@@ -139,7 +139,7 @@ impl Escrow {
             return Ok(Some(if link.standing.gap.is_some() { Step::Ask(0) } else { Step::Judge(0) }));
         }
         if greeting.gap.is_none() {
-            return Ok(self.returned.contains(ledger).then_some(Step::Free(0)));
+            return Ok(self.recovery.returned.contains(ledger).then_some(Step::Free(0)));
         }
         let known = link.currency.as_deref();
         ensure!(
@@ -152,12 +152,12 @@ impl Escrow {
 
     fn end_session(&mut self, ledger: &str) {
         IN_DOUBT.clear(ledger);
-        super::unconfirmed::UNCONFIRMED.clear(ledger);
-        let mut link = self.link(ledger);
+        crate::escrow::migrate::unconfirmed::UNCONFIRMED.clear(ledger);
+        let mut link = self.links.get(ledger);
         if !link.standing.is_gone {
             (link.met_in, link.standing.session, link.standing.floor) = (incarnation(), 0, 0);
-            self.keep_link(ledger, &link);
-            self.returned.remove(ledger);
+            self.links.keep(ledger, &link);
+            self.recovery.returned.remove(ledger);
             self.resume(self.this(), ledger);
         }
     }
@@ -170,7 +170,8 @@ impl Session {
             pause(self.failures).await;
         }
         self.act(this, |_| Ok(())).ok()?;
-        let ledger = granted::<LedgerAgent>(&this.read(|escrow| escrow.link(&self.ledger).address), GRANT);
+        let ledger =
+            granted::<LedgerAgent>(&this.read(|escrow| escrow.links.get(&self.ledger).address), GRANT);
         match self.take(this, ledger).await {
             Ok(Some(step)) => Some(Self { step, failures: 0, ..self }),
             Ok(None) => {
@@ -182,7 +183,7 @@ impl Session {
             }
             Err(error) => {
                 let is_gone = self.act(this, |escrow| {
-                    let link = escrow.link(&self.ledger);
+                    let link = escrow.links.get(&self.ledger);
                     escrow.party().update(|party| party.explain(&link.tie(&self.ledger), error.message()));
                     Ok(link.standing.is_gone)
                 });
@@ -207,7 +208,7 @@ impl Session {
     ) -> Result<R> {
         this.update(|escrow| {
             let is_current =
-                self.history == incarnation() && escrow.link(&self.ledger).standing.session == self.mark;
+                self.history == incarnation() && escrow.links.get(&self.ledger).standing.session == self.mark;
             ensure!(is_current, "another session has begun");
             act(escrow)
         })
@@ -219,7 +220,7 @@ impl Session {
         let own_epoch = this.read(|escrow| escrow.party().read(Party::epoch_if_listening))?;
         match self.step {
             Step::Judge(0) => {
-                crate::party::confirm_for(this, &this.read(|escrow| escrow.link(name).address)).await?
+                crate::party::confirm_for(this, &this.read(|escrow| escrow.links.get(name).address)).await?
             }
             Step::Holds(0, _) | Step::Abandon(0) => crate::party::confirm(this).await?,
             _ => {}
@@ -236,7 +237,7 @@ impl Session {
             Step::Ask(after) => {
                 let (numbers, deals, last) = this.read(|escrow| escrow.undecided_at(name, after));
                 let Some(last) = last else {
-                    let gap = this.read(|escrow| escrow.link(name).standing.gap.unwrap_or(0));
+                    let gap = this.read(|escrow| escrow.links.get(name).standing.gap.unwrap_or(0));
                     return Ok(Some(Step::Fetch(gap, vec![ledger.report_after(name, epoch, Some(gap))])));
                 };
                 let page = ledger.report(name, epoch, numbers).await?;
@@ -270,7 +271,9 @@ impl Session {
                 match self.act(this, |escrow| Ok(escrow.judge_slice(name, after)))? {
                     Some(last) => Step::Judge(last),
                     // So the link opens in the crank that ends the wait. A ledger that is restored meanwhile asks for its book.
-                    None if self.gap.is_none() && !this.read(|escrow| escrow.returned.contains(name)) => {
+                    None if self.gap.is_none()
+                        && !this.read(|escrow| escrow.recovery.returned.contains(name)) =>
+                    {
                         return Ok(None);
                     }
                     None => Step::Greet,
@@ -281,7 +284,8 @@ impl Session {
                 if holds.is_empty() {
                     let start = this.read(|escrow| {
                         let gap = self.gap.unwrap_or(0);
-                        let lacks_refunds = self.earlier_since.is_some() && escrow.has_records_after(gap);
+                        let lacks_refunds =
+                            self.earlier_since.is_some() && escrow.earlier.has_records_after(gap);
                         escrow.start_of_book(name, gap, self.lacks_earlier || lacks_refunds)
                     });
                     return Ok(Some(Step::Book(
@@ -303,7 +307,7 @@ impl Session {
                 self.act(this, |_| Ok(()))?;
                 ledger.close_book(name, epoch, &absentees).await?;
                 if absentees.is_empty() {
-                    self.act(this, |escrow| Ok(escrow.owed_books.remove(name).is_some()))?;
+                    self.act(this, |escrow| Ok(escrow.recovery.owed_books.remove(name).is_some()))?;
                 }
                 return Ok(None);
             }

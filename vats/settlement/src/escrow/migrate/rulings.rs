@@ -91,14 +91,14 @@ impl Findings {
 
 impl Escrow {
     fn record_in_doubt(&self, key: &LegId) -> Option<(u64, Record)> {
-        self.doubts.contains(key).then(|| self.find_record(&key.0))?
+        self.earlier.doubts.contains(key).then(|| self.find_record(&key.0))?
     }
 
     fn inquire_before_ruling(&self, key: &LegId) -> Option<Inquiry> {
         let (_, record) = self.record_in_doubt(key).filter(|(_, record)| record.decision().is_none())?;
         let legs = self.named_postings(record.postings());
         let ledgers = legs.iter().map(|leg| match &leg.ledger {
-            Label::Connected(name) => self.ledgers.get(name).map(|connected| connected.mandate),
+            Label::Connected(name) => self.connections.find(name).map(|connected| connected.mandate),
             Label::Direct(_) => None,
         });
         Some(self.ask_ledgers(&key.0, &legs, &ledgers.collect::<Vec<_>>()))
@@ -113,14 +113,14 @@ impl Escrow {
         inquiry: Option<&Inquiry>,
     ) -> Result<Option<Promise<Ref<Hold>>>> {
         let Some((number, record)) = self.record_in_doubt(key) else {
-            let Some(earlier) = self.resolutions.get(key) else {
+            let Some(earlier) = self.earlier.resolutions.get(key) else {
                 bail!("leg {} of `{}` is not in doubt", key.1, key.0)
             };
             ensure!(earlier.decision == decision, "this leg has been {}", earlier.decision.past_tense());
             return Ok(None);
         };
         let (Doubt { id, leg, account, amount, .. }, hold) =
-            self.doubts.remove(key).expect("it was just found");
+            self.earlier.doubts.remove(key).expect("it was just found");
         let (mut places, mut is_dropped) = (None, false);
         if let Some(outcome) = record.decision() {
             ensure!(outcome == decision, "`{id}` has been {}, so this leg must be too", outcome.past_tense());
@@ -149,7 +149,7 @@ impl Escrow {
         });
         self.forget_if_dropped(number, &id, &record);
         let note = note.to_owned();
-        self.resolutions.insert(
+        self.earlier.resolutions.insert(
             key,
             &LegResolution { id, leg, account, amount, decision, note, at: now(), applied: false },
         );
@@ -157,15 +157,15 @@ impl Escrow {
     }
 
     pub(in crate::escrow) fn send_ruling(&self, key: &LegId, hold: Promise<Ref<Hold>>) -> Promise<()> {
-        let decision = self.resolutions.get(key).expect("resolutions are kept").decision;
+        let decision = self.earlier.resolutions.get(key).expect("resolutions are kept").decision;
         if decision == Decision::Commit { hold.commit(None) } else { hold.release(None) }
     }
 
     pub(in crate::escrow) fn confirm_ruling(&mut self, key: &LegId, applied: bool) -> LegResolution {
-        let mut resolution = self.resolutions.get(key).expect("resolutions are kept");
+        let mut resolution = self.earlier.resolutions.get(key).expect("resolutions are kept");
         if applied {
             resolution.applied = true;
-            self.resolutions.insert(key, &resolution);
+            self.earlier.resolutions.insert(key, &resolution);
             self.change_by_id(&key.0, |record| record.unconfirmed.retain(|&other| other != key.1));
         }
         resolution

@@ -28,7 +28,7 @@ impl Closer {
         if is_backpressure(&target.call::<Any>("standing", ()).await) {
             tail!(Self::await_room(this, key, target, LONGEST_PAUSE_MS.min(2 * pause_ms)));
         }
-        this.read(|closer| closer.escrow).update(|escrow| _ = escrow.rooms.remove(&key));
+        this.read(|closer| closer.escrow).update(|escrow| _ = escrow.earlier.rooms.remove(&key));
         // An error takes back its own crank.
         sleep(Duration::ZERO).await;
         Err(has_room())

@@ -8,7 +8,7 @@ use crate::{
     wire::{ALREADY_HELD, Objection},
 };
 
-pub(super) const UNCONFIRMED: Alarm = Alarm::new(
+pub(in crate::escrow) const UNCONFIRMED: Alarm = Alarm::new(
     "unconfirmed_hold",
     "This ledger and the escrow were both restored, and version 0.6 cannot confirm a deal's hold. Such a deal stays pending, \
      with its money on hold, until the ledger is upgraded.",

@@ -3,7 +3,7 @@
 //! That is two bits, kept beside its neighbours', so that its record is written once. They only add to what the record
 //! says, and every other turn is written there.
 
-use crate::Escrow;
+use super::Earlier;
 
 const SETTLEMENTS_PER_ROW: u64 = 32;
 
@@ -17,10 +17,10 @@ fn place(number: u64, progress: Progress) -> (u64, u64) {
     (number / SETTLEMENTS_PER_ROW, (progress as u64) << (2 * (number % SETTLEMENTS_PER_ROW)))
 }
 
-impl Escrow {
+impl Earlier {
     /// Tells whether a settlement has been committed, and whether closed. It reads a row once for each run of
     /// neighbours, since a long listing runs on another thread, and waits for the kernel's at each look-up.
-    pub(in crate::escrow) fn progress(&self) -> impl FnMut(u64) -> [bool; 2] {
+    pub fn progress(&self) -> impl FnMut(u64) -> [bool; 2] {
         let mut last = None;
         move |number| {
             let row = number / SETTLEMENTS_PER_ROW;

@@ -62,7 +62,7 @@ impl Escrow {
             &self.name,
             legs,
             ledgers,
-            self.ledgers.iter().map(|(_, connected)| connected.mandate),
+            self.connections.after(None).map(|(_, connected)| connected.mandate),
         )
     }
 }

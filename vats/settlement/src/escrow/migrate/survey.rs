@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::Record;
+use super::{Earlier, Record};
 use crate::{
     Escrow, Label, SLICE_ROWS,
     escrow::{Courier, Task, links::Flow, names::GONE},
@@ -30,36 +30,49 @@ pub(in crate::escrow) enum Survey {
     Done,
 }
 
+impl Earlier {
+    pub fn unkept_at(&self, ledger: &str, from: u64) -> impl Iterator<Item = (u64, Bytes)> {
+        let rows = self.unkept_refunds.iter_from(&(ledger.to_owned(), from));
+        rows.map_while(move |((its, number), share)| (its == ledger).then_some((number, share)))
+    }
+
+    pub fn note_former_name(&mut self, name: &str) {
+        if name != GONE && !self.former_names.contains(name) {
+            self.former_names.insert(name, &());
+        }
+    }
+}
+
 impl Escrow {
     /// Does a first slice, which has all the names of most escrows.
     pub(super) fn begin_survey(&mut self) {
-        self.survey.insert(&0, &Survey::Names(None));
+        self.earlier.survey.insert(&0, &Survey::Names(None));
         self.survey_slice();
     }
 
     /// For legs that have been given a name since.
     pub(in crate::escrow) fn survey_again(&mut self) {
-        match self.survey.get(&0) {
+        match self.earlier.survey.get(&0) {
             None | Some(Survey::Names(_)) => return,
             Some(Survey::Records(_)) => {}
             Some(Survey::Done) => Courier::spawn(self.this(), Task::Survey),
         }
-        self.survey.insert(&0, &Survey::Records(0));
+        self.earlier.survey.insert(&0, &Survey::Records(0));
     }
 
     /// Has another call do the next.
     pub(in crate::escrow) fn survey_slice(&mut self) {
-        let next = match self.survey.get(&0) {
+        let next = match self.earlier.survey.get(&0) {
             Some(Survey::Names(after)) => {
                 const MOST: usize = 10 * SLICE_ROWS;
-                let names = Vec::from_iter(self.names.iter_after(after.as_ref()).take(MOST));
-                names.iter().for_each(|(_, name)| self.note_former_name(name));
+                let names = Vec::from_iter(self.connections.numbers_after(after.as_ref()).take(MOST));
+                names.iter().for_each(|(_, name)| self.earlier.note_former_name(name));
                 names.get(MOST - 1).map_or(Survey::Records(0), |(last, _)| Survey::Names(Some(*last)))
             }
             Some(Survey::Records(after)) => self.survey_records(after).map_or(Survey::Done, Survey::Records),
             Some(Survey::Done) | None => return,
         };
-        self.survey.insert(&0, &next);
+        self.earlier.survey.insert(&0, &next);
         if next != Survey::Done {
             Courier::spawn(self.this(), Task::Survey);
         }
@@ -70,11 +83,11 @@ impl Escrow {
         let mut legs = 0;
         while legs < 2 * SLICE_ROWS {
             let record;
-            (after, record) = self.records.iter_after(Some(&after)).next()?;
+            (after, record) = self.earlier.records.iter_after(Some(&after)).next()?;
             for posting in record.postings() {
                 legs += 1;
                 if let Label::Connected(name) = posting.ledger {
-                    self.note_former_name(&name);
+                    self.earlier.note_former_name(&name);
                 }
             }
             self.note_refund(after, &record);
@@ -82,20 +95,15 @@ impl Escrow {
         Some(after)
     }
 
-    fn note_former_name(&mut self, name: &str) {
-        if name != GONE && !self.former_names.contains(name) {
-            self.former_names.insert(name, &());
-        }
-    }
-
     /// For a name that has no address yet, and a mandate's fingerprint.
     pub(in crate::escrow) fn check_former_name(&self, name: &str, mandate: u64) -> Result<(), String> {
-        if self.ledgers.contains(name) || self.names.get(&mandate).is_some_and(|its| its == name) {
+        if self.connections.contains(name) || self.connections.name_of(mandate).is_some_and(|its| its == name)
+        {
             return Ok(());
         }
-        match self.survey.get(&0) {
+        match self.earlier.survey.get(&0) {
             Some(Survey::Names(_)) => Err("the escrow is still being upgraded; repeat it".to_owned()),
-            _ if self.former_names.contains(name) => Err(format!(
+            _ if self.earlier.former_names.contains(name) => Err(format!(
                 "an earlier version connected a ledger as `{name}`, and its tellers and settlements go by that name; \
                  choose another, or if this is that ledger, first call `identify` with {mandate} and the name"
             )),
@@ -106,8 +114,8 @@ impl Escrow {
     pub(super) fn note_refund(&mut self, number: u64, record: &Record) {
         for (label, share) in record.is_refunded().then(|| self.shares_of(record)).into_iter().flatten() {
             if let (Label::Connected(ledger), Some(_)) = (label, share.debits().next()) {
-                let is_first = self.unkept_at(&ledger, 0).next().is_none();
-                self.unkept_refunds.insert(&(ledger.clone(), number), &pack(&share));
+                let is_first = self.earlier.unkept_at(&ledger, 0).next().is_none();
+                self.earlier.unkept_refunds.insert(&(ledger.clone(), number), &pack(&share));
                 if is_first {
                     self.review_refunds(&ledger);
                 }
@@ -115,21 +123,16 @@ impl Escrow {
         }
     }
 
-    fn unkept_at(&self, ledger: &str, from: u64) -> impl Iterator<Item = (u64, Bytes)> {
-        let rows = self.unkept_refunds.iter_from(&(ledger.to_owned(), from));
-        rows.map_while(move |((its, number), share)| (its == ledger).then_some((number, share)))
-    }
-
     fn takes_refunds(&self, ledger: &str) -> bool {
-        self.find_link(ledger).is_some_and(|link| link.flow == Flow::Open && self.is_ready(&link))
+        self.links.find(ledger).is_some_and(|link| link.flow == Flow::Open && self.is_ready(&link))
     }
 
     /// For a ledger that has been opened, disconnected or given a first refund to keep.
     pub(in crate::escrow) fn review_refunds(&mut self, ledger: &str) {
-        if !self.has_old_ledger || self.unkept_at(ledger, 0).next().is_none() {
+        if !self.has_old_ledger || self.earlier.unkept_at(ledger, 0).next().is_none() {
             return;
         }
-        if self.ledgers.contains(ledger) {
+        if self.connections.contains(ledger) {
             UNKEPT.raise_after(crate::PATIENCE, ledger)
         } else {
             UNKEPT.clear(ledger)
@@ -143,7 +146,7 @@ impl Escrow {
     fn post_refunds(&self, ledger: &str, from: u64) -> (Vec<u64>, Promise<Option<Bytes>>) {
         let (secret, end, mut numbers, mut batch, mut legs) =
             (self.secret(), End::Refunded, Vec::new(), Bytes::new(), 0);
-        for (number, row) in self.unkept_at(ledger, from) {
+        for (number, row) in self.earlier.unkept_at(ledger, from) {
             let share: Share = unpack(&row);
             legs += share.moves.len();
             append(
@@ -155,7 +158,7 @@ impl Escrow {
                 break;
             }
         }
-        (numbers, self.link(ledger).door().exchange(ledger, batch))
+        (numbers, self.links.get(ledger).door().exchange(ledger, batch))
     }
 }
 
@@ -175,8 +178,9 @@ pub(in crate::escrow) async fn send_refunds(this: Ref<Escrow>, ledger: &str, fro
         Vec::from_iter((0..).zip(&numbers).filter(|(place, _)| is_told(*place)).map(|(_, number)| *number));
     let next = numbers.last().map_or(0, |last| last + 1);
     let has_more = this.update(|escrow| {
-        told.iter().for_each(|number| _ = escrow.unkept_refunds.remove(&(ledger.to_owned(), *number)));
-        let has_more = escrow.unkept_at(ledger, 0).next().is_some();
+        told.iter()
+            .for_each(|number| _ = escrow.earlier.unkept_refunds.remove(&(ledger.to_owned(), *number)));
+        let has_more = escrow.earlier.unkept_at(ledger, 0).next().is_some();
         if !has_more {
             UNKEPT.clear(ledger);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vatkeep_sdk::{abi::Value, cbor, prelude::*};
 
-use super::Run;
+use super::{Earlier, Run};
 use crate::{
     Cause, Decision, Doubt, Escrow, HoldCalls, Label, Outcome, Posting, Status,
     cause::Reason,
@@ -180,24 +180,26 @@ pub(in crate::escrow) enum Verdict {
 
 const KEPT: &str = "a settlement is kept until it has finished";
 
-impl Escrow {
-    pub(in crate::escrow) fn earlier(&self, id: &str) -> Option<Record> {
-        let record = self.has_earlier.then(|| self.settlements.get(id))??;
+impl Earlier {
+    pub fn by_id(&self, id: &str) -> Option<Record> {
+        let record = self.has_records_by_id.then(|| self.settlements.get(id))??;
         Some(record.under(id))
     }
 
-    pub(in crate::escrow) fn numbered(&self, number: u64) -> Option<Record> {
+    pub fn numbered(&self, number: u64) -> Option<Record> {
         self.records.get(&number).map(|record| record.with_progress(self.progress()(number)))
     }
+}
 
+impl Escrow {
     pub(in crate::escrow) fn key(&self, id: &str) -> IdKey {
         Id::of(id).key(self.counts.salt)
     }
 
     pub(super) fn find_record(&self, id: &str) -> Option<(u64, Record)> {
-        self.earlier(id).map(|record| (EARLIER, record)).or_else(|| {
+        self.earlier.by_id(id).map(|record| (EARLIER, record)).or_else(|| {
             let number = self.numbers.get(&self.key(id))?;
-            Some((number, self.numbered(number)?))
+            Some((number, self.earlier.numbered(number)?))
         })
     }
 
@@ -206,7 +208,7 @@ impl Escrow {
             (record.at, record.postings(), record.when, record.is_finished());
         let mut status = record.status();
         // A call that has yet to be taken over has left no note of its history.
-        let history = || self.waiting.get(&number).map_or(self.counts.born, |it| it.history);
+        let history = || self.earlier.waiting.get(&number).map_or(self.counts.born, |it| it.history);
         status.funded = status.funded && history() == incarnation();
         Kept {
             number,
@@ -223,11 +225,11 @@ impl Escrow {
 
     pub(in crate::escrow) fn save(&mut self, number: u64, record: &Record, newly_decided: bool) {
         if number == EARLIER {
-            return self.settlements.insert(&record.id.to_string(), &EarlierRecord::of(record));
+            return self.earlier.settlements.insert(&record.id.to_string(), &EarlierRecord::of(record));
         }
-        self.records.insert(&number, record);
+        self.earlier.records.insert(&number, record);
         if newly_decided {
-            self.feed.append(&mut self.outcomes, |at| (number, at));
+            self.outcomes.feed.append(&mut self.outcomes.rows, |at| (number, at));
             self.note_refund(number, record);
         }
     }
@@ -246,7 +248,7 @@ impl Escrow {
     }
 
     pub(in crate::escrow) fn kept(&self, number: u64, id: &str) -> Record {
-        if number == EARLIER { self.earlier(id) } else { self.numbered(number) }.expect(KEPT)
+        if number == EARLIER { self.earlier.by_id(id) } else { self.earlier.numbered(number) }.expect(KEPT)
     }
 
     /// Every change to a record comes through here, so that its outcome is listed once.
@@ -278,7 +280,7 @@ impl Escrow {
     /// Frees the ID of a try that was dropped.
     pub(in crate::escrow) fn forget(&mut self, number: u64, id: &str) {
         self.numbers.remove(&self.key(id));
-        self.records.remove(&number);
+        self.earlier.records.remove(&number);
     }
 
     /// Returns the decision, which is the earlier one if there was one. If only an operator can decide, it lists
@@ -313,7 +315,7 @@ impl Escrow {
             error!("leg {leg} of `{id}` is in doubt: {error}");
             IN_DOUBT.raise(format_args!("{id} leg {leg}"));
             let doubt = Doubt { id: id.clone(), leg, account, amount, decision, error: shorten(error) };
-            self.doubts.insert(&(id.clone(), leg), &(doubt, run.legs[leg as usize].hold));
+            self.earlier.doubts.insert(&(id.clone(), leg), &(doubt, run.legs[leg as usize].hold));
         }
     }
 

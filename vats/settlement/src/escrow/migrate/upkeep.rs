@@ -18,7 +18,7 @@ impl Escrow {
         this.update(|escrow| {
             if !escrow.secrets.contains(&0) {
                 escrow.has_old_ledger = true;
-                escrow.index_once();
+                escrow.connections.index_once();
                 let known = [escrow.counts.born, escrow.restores.reconciled_in];
                 escrow.become_party(
                     this,
@@ -30,7 +30,7 @@ impl Escrow {
             }
             escrow.announce_witnesses();
             crate::party::consult_anew(escrow);
-            if escrow.has_old_ledger && !escrow.survey.contains(&0) {
+            if escrow.has_old_ledger && !escrow.earlier.survey.contains(&0) {
                 escrow.begin_survey();
             }
             if escrow.counts.salt != 0 {
@@ -42,7 +42,7 @@ impl Escrow {
                 return Ok(());
             }
             escrow.name = escrow.upgraded_name();
-            (escrow.counts.salt, escrow.has_earlier) = (random() | 1, true);
+            (escrow.counts.salt, escrow.earlier.has_records_by_id) = (random() | 1, true);
             this.notify().upkeep(None)
         })
     }
@@ -54,7 +54,7 @@ impl Escrow {
 
     /// Returns where to go on from, or `None` at the end of a pass.
     pub(in crate::escrow) fn adopt_slice(&mut self, after: Option<&String>) -> Option<String> {
-        let mut records: Vec<_> = self.settlements.iter_after(after).take(SLICE_ROWS / 2).collect();
+        let mut records: Vec<_> = self.earlier.settlements.iter_after(after).take(SLICE_ROWS / 2).collect();
         let last = records.last().map(|(id, _)| id.clone());
         for (id, record) in records.drain(..) {
             let record = record.under(&id);
@@ -65,7 +65,7 @@ impl Escrow {
                 self.adopt(&id, &record);
             }
         }
-        self.has_earlier = self.settlements.iter().next().is_some();
+        self.earlier.has_records_by_id = self.earlier.settlements.iter().next().is_some();
         last
     }
 
@@ -74,7 +74,7 @@ impl Escrow {
         let copied = self.numbers.get(&key);
         let number = copied.unwrap_or_else(|| self.number_anew(&key));
         if record.closed {
-            self.settlements.remove(id);
+            self.earlier.settlements.remove(id);
         }
         if record.closed || copied.is_none() {
             self.save(number, record, copied.is_none() && record.decision().is_some());

@@ -3,10 +3,13 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::book::{Place, page};
+use super::Earlier;
 use crate::{
     Decision,
-    escrow::{Escrow, Label},
+    escrow::{
+        Escrow, Label,
+        recovery::{Place, page},
+    },
     packing::{pack, unpack},
     resync::{Booked, Listing, PAGE_LEGS},
     wire::End,
@@ -17,24 +20,27 @@ fn may_lack(since: Option<Time>, submitted: Option<Time>) -> bool {
     since.is_none_or(|since| since != Time::NEVER && submitted.is_none_or(|at| at >= since))
 }
 
+impl Earlier {
+    /// Whether a ledger with this gap may have lost the refunds that it was told of after the upgrade.
+    pub fn has_records_after(&self, gap: u64) -> bool {
+        self.records.iter_after(Some(&gap)).next().is_some()
+    }
+}
+
 impl Escrow {
     pub(in crate::escrow) fn forget_record(&mut self, number: u64) {
-        let committed = self.numbered(number).filter(|record| record.decision() == Some(Decision::Commit));
-        self.records.remove(&number);
+        let committed =
+            self.earlier.numbered(number).filter(|record| record.decision() == Some(Decision::Commit));
+        self.earlier.records.remove(&number);
         let Some(record) = committed else { return };
         for (label, share) in self.shares_of(&record) {
             if let Label::Connected(ledger) = label {
-                self.pruned_records.insert(&ledger, &(record.at, pack(&share)));
+                self.earlier.pruned_records.insert(&ledger, &(record.at, pack(&share)));
             }
         }
     }
 
-    /// Whether a ledger with this gap may have lost the refunds that it was told of after the upgrade.
-    pub(super) fn has_records_after(&self, gap: u64) -> bool {
-        self.records.iter_after(Some(&gap)).next().is_some()
-    }
-
-    pub(super) fn page_of_earlier(
+    pub(in crate::escrow) fn page_of_earlier(
         &self,
         ledger: &str,
         place: Place,
@@ -43,13 +49,13 @@ impl Escrow {
         let (label, mut entries, mut scanned) = (Label::Connected(ledger.to_owned()), Vec::new(), 0);
         let is_lacking = |submitted| place.gap == 0 && may_lack(since, submitted);
         if let Some((_, share)) =
-            self.pruned_records.get(ledger).filter(|it| place.after == 0 && is_lacking(it.0))
+            self.earlier.pruned_records.get(ledger).filter(|it| place.after == 0 && is_lacking(it.0))
         {
             ensure!(since.is_some(), "it has pruned settlements of version 0.5; upgrade this ledger");
             entries.push(Booked::Listed(unpack(&share), Listing::Pruned));
         }
-        for (number, _) in self.records.iter_after(Some(&place.after)) {
-            let record = self.numbered(number).expect("it was just listed");
+        for (number, _) in self.earlier.records.iter_after(Some(&place.after)) {
+            let record = self.earlier.numbered(number).expect("it was just listed");
             let (mut shares, decision) = (self.shares_of(&record), record.decision());
             for (label, share) in &shares {
                 scanned += share.moves.len();
@@ -75,7 +81,7 @@ impl Escrow {
                 }
                 (Some(_), None) if record.closed => {}
                 (Some(share), None) => {
-                    let Some(deal) = self.waiting.get(&number).filter(|_| since.is_some()) else {
+                    let Some(deal) = self.earlier.waiting.get(&number).filter(|_| since.is_some()) else {
                         bail!("it waits for `{}` to be decided", share.id)
                     };
                     entries.push(Booked::Listed(

@@ -99,7 +99,9 @@ pub struct Lookout {
 impl Lookout {
     #[on_broken]
     fn hold_lost(&mut self, _hold: Ref, error: Error) {
-        if let Some(waker) = self.escrow.read(|escrow| escrow.waiting.get(&self.number).map(|it| it.waker)) {
+        if let Some(waker) =
+            self.escrow.read(|escrow| escrow.earlier.waiting.get(&self.number).map(|it| it.waker))
+        {
             waker.fulfil(format!("leg {}: its hold was lost: {error}", self.leg));
         }
     }
@@ -136,12 +138,12 @@ impl Escrow {
             return None;
         }
         if number == EARLIER {
-            self.settlements.remove(&run.id);
+            self.earlier.settlements.remove(&run.id);
             number = self.number_anew(&self.key(&run.id));
             self.save(number, &record, false);
         }
         // The call that would have removed it is replaced.
-        self.waiting.remove(&number);
+        self.earlier.waiting.remove(&number);
         Some((number, record.at.filter(|_| record.when.is_none()).map(|at| now().0.saturating_sub(at.0))))
     }
 
@@ -156,7 +158,7 @@ impl Escrow {
         let run: Run = call.args.take("run")?;
         let why = "an operator cancelled the settlement";
         Ok(Reply::new(&this.update(|escrow| {
-            escrow.waiting.remove(&run.number);
+            escrow.earlier.waiting.remove(&run.number);
             let record = escrow.kept(run.number, &run.id);
             let is_unpaid =
                 run.legs.iter().zip(record.postings()).all(|(leg, posting)| match leg.hold.settled() {
@@ -170,7 +172,12 @@ impl Escrow {
             let Some(decision) = escrow.record(&run, &verdict) else { return escrow.close(&run) };
             let mut doubts = Vec::new();
             for (place, leg) in (0..).zip(&run.legs).filter(|(_, leg)| !leg.declined()) {
-                if escrow.resolutions.get(&(run.id.clone(), place)).is_none_or(|it| Some(it.at) < record.at) {
+                if escrow
+                    .earlier
+                    .resolutions
+                    .get(&(run.id.clone(), place))
+                    .is_none_or(|it| Some(it.at) < record.at)
+                {
                     leg.end(decision, &run.note);
                     doubts.push((place, why.to_owned()));
                 }
@@ -190,7 +197,10 @@ impl Run {
             // With a deadline, it would count as a way out of any cycle that runs through `when`.
             let (woken, waker) = Promise::<String>::open_until(Time::NEVER);
             this.update(|escrow| {
-                escrow.waiting.insert(&self.number, &Waiting { history: self.incarnation, when, waker });
+                escrow
+                    .earlier
+                    .waiting
+                    .insert(&self.number, &Waiting { history: self.incarnation, when, waker });
                 escrow.change(self.number, &self.id, |record| record.funded = true);
                 // A hold that has broken already is reported at once.
                 for (leg, hold) in (0..).zip(self.legs.iter().filter_map(|leg| leg.hold.settled()?.ok())) {
@@ -198,7 +208,7 @@ impl Run {
                 }
             });
             _ = first(&[when.cast::<Unread>(), woken.cast()]).await;
-            this.update(|escrow| _ = escrow.waiting.remove(&self.number));
+            this.update(|escrow| _ = escrow.earlier.waiting.remove(&self.number));
             loss = woken.settled().and_then(Result::ok);
         }
         match (loss, verdict(when)) {
