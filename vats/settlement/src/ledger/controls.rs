@@ -141,7 +141,7 @@ pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) ->
 impl Ledger {
     pub(super) fn show_controls(&self, account: u64) -> Result<AccountControls> {
         let Controls { frozen, closed, limits, paid_today, day_ends } =
-            self.account(account)?.controls_today(account, &self.counted_at);
+            self.account(account)?.controls_today(account, &self.days.counted_at);
         let doubtful = self.doubtful_today(account);
         let paid_today = paid_today.saturating_add(doubtful);
         Ok(AccountControls { frozen, closed, limits, paid_today, doubtful, day_ends })
@@ -150,18 +150,18 @@ impl Ledger {
     pub(super) fn control(&mut self, number: u64, control: Control) -> Result<()> {
         let mut account = self.account(number)?;
         self.note_clock();
-        let mut controls = account.controls_today(number, &self.counted_at);
+        let mut controls = account.controls_today(number, &self.days.counted_at);
         match control {
             Control::Freeze(frozen) => controls.frozen = frozen,
             Control::Close => controls.closed = true,
             Control::Limit(payment, day, day_starts_ms) => {
                 let moves_day = account.controls.is_some() && controls.limits.day_starts_ms != day_starts_ms;
                 if moves_day && !self.is_whole() {
-                    self.doubt_days(number);
+                    self.days.doubt(number);
                 }
                 controls.limits = Limits { payment, day, day_starts_ms };
                 controls.day_ends = controls.end_of_day();
-                self.set_doubtful(number, self.doubtful_today(number), &controls);
+                self.days.set_doubtful(number, self.doubtful_today(number), &controls);
             }
         }
         account.controls = Some(controls);

@@ -98,7 +98,7 @@ impl Door {
         let tie = (caller().ok_or(BY_GRANT)?, name);
         self.ledger.update(|ledger| {
             let mandate = (mandate != self.ledger.cast())
-                .then(|| ledger.recognise(self.ledger, mandate))
+                .then(|| ledger.mandates.recognise(self.ledger, mandate))
                 .transpose()?;
             ledger.join(&tie, Joiner(escrow.clone(), identity, mandate), has_met)
         })
@@ -109,7 +109,7 @@ impl Door {
         let tie = (caller().ok_or(BY_GRANT)?, name);
         self.ledger.update(|ledger| {
             ledger.check_has_log()?;
-            if ledger.note_currency_known(&tie, after) {
+            if ledger.connections.note_currency_known(&tie, after) {
                 ledger.log(&Act::KnowsCurrency(tie.clone(), after));
             }
             Ok(())
@@ -188,7 +188,7 @@ impl Ledger {
                 false
             }
         };
-        let last_try = known.as_ref().filter(|_| is_same).map_or(0, |it| self.last_try(it.number));
+        let last_try = known.as_ref().filter(|_| is_same).map_or(0, |it| self.tries.last_try(it.number));
         if known.is_none_or(|it| matches!(it.lack, Lack::Mandate | Lack::Escrow) || it.mandate != joiner.2) {
             self.log(&Act::Join(tie.clone(), joiner.clone(), last_try));
             self.admit(tie, joiner, last_try)?;
@@ -216,46 +216,30 @@ impl Ledger {
         Joiner(escrow, identity, mandate): Joiner,
         last_try: u64,
     ) -> Result<()> {
-        let known =
-            self.connections.get(tie).filter(|it| it.identity == identity && it.lack != Lack::Mandate);
-        let known = known.unwrap_or_else(|| {
-            self.connected += 1;
-            self.connection_names.insert(&self.connected, tie);
-            Connection { number: self.connected, ..Connection::default() }
-        });
-        let switch = (known.number, last_try);
-        if last_try > 0 && known.mandate != mandate && !self.former_mandates.contains(&switch) {
-            self.former_mandates.insert(&switch, &known.mandate);
-        }
+        let known = self.connections.renew(tie, identity, &mandate, last_try);
         let (escrow, lack) =
             (self.meet_escrow(&escrow)?, if known.lack == Lack::Escrow { Lack::Nothing } else { known.lack });
         if known.lack == Lack::Escrow {
-            self.orphaned.remove(&known.number);
+            self.recovery.adopt(known.number);
             self.note_orphans(known.number);
         }
         self.forget_aliases(escrow, |alias| alias == tie.1 || alias.is_empty());
-        self.connections.insert(tie, &Connection { escrow, mandate, identity, lack, ..known });
+        self.connections.keep(tie, &Connection { escrow, mandate, identity, lack, ..known });
         Ok(())
     }
 
-    /// Returns whether that is news.
-    pub(super) fn note_currency_known(&mut self, tie: &Tie, after: u64) -> bool {
-        let unaware = self.connections.get(tie).filter(|it| !self.knows_currency_after.contains(&it.number));
-        unaware.map(|it| self.knows_currency_after.insert(&it.number, &after)).is_some()
-    }
-
     pub(super) fn has_late_currency(&self) -> bool {
-        self.has_rare_rows && self.late_currency.contains(&0)
+        self.has_rare_rows && self.connections.has_late_currency()
     }
 
     pub(super) fn note_late_currency(&mut self) {
         self.has_rare_rows = true;
-        self.late_currency.insert(&0, &());
+        self.connections.note_late_currency();
     }
 
     fn serves(&self, connection: &Connection) -> bool {
         matches!(connection.lack, Lack::Nothing | Lack::Absentees)
-            && (self.is_open() || self.listens_in == incarnation())
+            && (self.is_open() || self.recovery.is_listening())
     }
 
     /// Returns the packed objections, if there are any.
@@ -274,24 +258,14 @@ impl Ledger {
         })
     }
 
-    /// Its escrow's address, and that one's name for this ledger.
-    pub(super) fn connection_name(&self, number: ConnectionNo) -> (String, String) {
-        self.connection_names.get(&number).expect("a connection is never forgotten")
-    }
-
     pub(super) fn meet_escrow(&mut self, name: &str) -> Result<EscrowNo> {
-        if let Some(number) = self.escrow_numbers.get(name) {
+        if let Some(number) = self.connections.escrow_number(name) {
             return Ok(number);
         }
         check_name(name, "an escrow's")?;
         self.counts.named_escrows += 1;
         let number = self.counts.named_escrows;
-        self.escrow_numbers.insert(name, &number);
-        self.escrow_names.insert(&number, &name.to_owned());
+        self.connections.name_escrow(number, name);
         Ok(number)
-    }
-
-    pub(super) fn escrow_name(&self, escrow: EscrowNo) -> Option<String> {
-        self.escrow_names.get(&escrow)
     }
 }

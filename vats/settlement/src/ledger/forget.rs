@@ -7,7 +7,7 @@ impl Ledger {
     pub(super) fn read_clocks(&mut self) {
         if self.feed.is_another_second() {
             self.retention.read_clocks(&mut self.clocks);
-            self.note_lead();
+            self.dating.note_lead();
         }
     }
 
@@ -16,12 +16,12 @@ impl Ledger {
         if !self.is_whole() {
             return true;
         }
-        if !self.items_floor.contains(&0) {
-            self.items_floor.insert(&0, &self.retention.floor);
+        if !self.keys.items_floor.contains(&0) {
+            self.keys.items_floor.insert(&0, &self.retention.floor);
         }
         let (horizon, mut room) = (self.retention.horizon(&mut self.clocks), 2 * SLICE_ROWS);
         while room > 0 {
-            let Some((name, row)) = self.ended.iter_from(&(self.swept + 1, 0)).next() else {
+            let Some((name, row)) = self.tries.ended.iter_from(&(self.swept + 1, 0)).next() else {
                 self.swept = 0;
                 return true;
             };
@@ -33,7 +33,7 @@ impl Ledger {
             }
             if self.retention.forget(&share.id, horizon) {
                 for it in share.debits() {
-                    if self.awaited_ids.remove(&(it.account, share.id.to_string())).is_some() {
+                    if self.keys.awaited_ids.remove(&(it.account, share.id.to_string())).is_some() {
                         self.log(&Act::EndAwait(it.account, share.id.to_string()));
                     }
                     if [Some(Key::Try(name)), Some(Key::Refunded)]
@@ -47,10 +47,10 @@ impl Ledger {
             if share.leg_count == 0 && share.id.as_bytes() == crate::wire::DEAL_FACT.as_bytes() {
                 let share = crate::wire::Share { sealed: Default::default(), ..share };
                 let at = super::tries::first_ended(&row).at;
-                self.deal_facts.insert(&name, &crate::packing::pack(&Ended { share, at, end, tag }));
+                self.tries.deal_facts.insert(&name, &crate::packing::pack(&Ended { share, at, end, tag }));
             }
-            self.ended.remove(&name);
-            self.forgotten.insert(&name.0, &self.forgotten.get(&name.0).unwrap_or(0).max(name.1));
+            self.tries.ended.remove(&name);
+            self.tries.forgotten.insert(&name.0, &self.tries.forgotten.get(&name.0).unwrap_or(0).max(name.1));
         }
         false
     }

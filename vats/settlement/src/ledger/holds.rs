@@ -43,9 +43,9 @@ impl Ledger {
             Cursor::Number(number) => (number, ((0, 0), 0)),
             Cursor::Text(text) => (u64::MAX, parse(&text).ok_or("this cursor is not the `next` of a page")?),
         };
-        let earlier = self.holds.iter_after(Some(&earlier));
+        let earlier = self.earlier.holds.iter_after(Some(&earlier));
         let earlier = earlier.map(|(number, hold)| (Cursor::Number(number), self.show_hold(number, hold)));
-        let later = self.held.iter_from(&after.0).flat_map(|(name, row)| {
+        let later = self.tries.held.iter_from(&after.0).flat_map(|(name, row)| {
             let holds = self.show_try(name, unpack(&row)).filter(move |it| (name, it.hold) > after);
             holds.map(move |it| (Cursor::Text(format!("{}-{}-{}", name.0, name.1, it.hold)), it))
         });
@@ -53,7 +53,7 @@ impl Ledger {
     }
 
     pub(super) fn list_unended(&self, after: Option<TryName>) -> Page<Unended, TryName> {
-        Page::of(self.held.iter_after(after.as_ref()), Some(SLICE_ROWS), |_, row| {
+        Page::of(self.tries.held.iter_after(after.as_ref()), Some(SLICE_ROWS), |_, row| {
             let Held { share, .. } = unpack(&row);
             let &Move { account, amount, .. } = share.debits().next().filter(|_| share.leg_count == 2)?;
             let (id, amount) = (share.id.into(), amount.checked_neg()?);
@@ -66,9 +66,9 @@ impl Ledger {
         name: TryName,
         Held { share, since, first, .. }: Held,
     ) -> impl Iterator<Item = OpenHold> {
-        let connection = self.connections.get(&self.connection_name(name.0));
-        let escrow = connection.and_then(|it| self.escrow_name(it.escrow));
-        let escrow_lost = self.orphaned.contains(&name.0);
+        let connection = self.connections.get(&self.connections.tie_of(name.0));
+        let escrow = connection.and_then(|it| self.connections.escrow_name(it.escrow));
+        let escrow_lost = self.recovery.is_orphaned(name.0);
         let (id, legs) = (String::from(share.id), Some(share.leg_count));
         (first..).zip(share.moves).map(move |(hold, Move { leg, account, amount })| {
             let (id, escrow) = (id.clone(), escrow.clone());

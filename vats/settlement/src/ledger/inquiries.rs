@@ -44,10 +44,11 @@ impl Ledger {
 pub(super) async fn locate(this: Ref<Ledger>, name: &str, escrow: Option<&str>, line: u64) -> Result<String> {
     let answers = this.read(|ledger| {
         let escrow = match escrow {
-            Some(escrow) => ledger.escrow_numbers.get(escrow),
+            Some(escrow) => ledger.connections.escrow_number(escrow),
             None => ledger.statement.get(&line).map(|it| it.escrow).filter(|it| *it > 0),
         };
-        let own = ledger.connections.iter().filter(|(_, it)| escrow.is_none_or(|escrow| it.escrow == escrow));
+        let own =
+            ledger.connections.after(None).filter(|(_, it)| escrow.is_none_or(|escrow| it.escrow == escrow));
         Vec::from_iter(own.map(|((address, own_name), it)| {
             granted::<EscrowAgent>(&address, GRANT).with_expiry(PATIENCE).address_of(
                 name,

@@ -5,6 +5,7 @@
 //! refund. Only a try that is dropped gives it back.
 
 use serde::{Deserialize, Serialize};
+use vatkeep_sdk::prelude::*;
 
 use super::{EscrowNo, Ledger, TryName};
 use crate::{
@@ -29,13 +30,42 @@ pub(super) enum Key {
     EarlierDeal,
 }
 
+/// The IDs that accounts have used.
+#[section]
+#[derive(Default)]
+pub(super) struct Keys {
+    /// The IDs that each account has paid, has on hold, or has had refunded.
+    #[map(name = "keys")]
+    rows: Map<KeyName, Bytes>,
+    /// Keys that a book has refunded while a hold from the backup had them.
+    #[map(name = "refunded_later")]
+    refunded_later: Map<KeyName, ()>,
+    /// Dated IDs whose keys have never been forgotten, by account.
+    #[map(name = "awaited_ids")]
+    pub awaited_ids: Map<(u64, String), ()>,
+    /// The runs of a file's items whose keys have been forgotten: the first place, by the last.
+    #[map(name = "forgotten_items")]
+    forgotten_items: Map<(KeyName, u32), u32>,
+    /// One row, once those are noted: the floor until then.
+    #[map(name = "items_floor")]
+    pub items_floor: Map<u8, Time>,
+}
+
+impl Keys {
+    /// The last and the first place of the file's next run of forgotten items.
+    fn run_from(&self, name: (KeyName, u32)) -> Option<(u32, u32)> {
+        let ((file, last), first) = self.forgotten_items.iter_from(&name).next()?;
+        (file == name.0).then_some((last, first))
+    }
+}
+
 impl Ledger {
     fn key_name(&self, id: &Id, account: u64) -> KeyName {
         (id.payers_key(self.counts.salt), account)
     }
 
     pub(super) fn key_of(&self, id: &Id, account: u64) -> Option<Key> {
-        self.keys.get(&self.key_name(id, account)).map(|row| unpack(&row))
+        self.keys.rows.get(&self.key_name(id, account)).map(|row| unpack(&row))
     }
 
     /// Objects unless the key is free. The marks of the escrow `except` do not count. A try `is_deal` if it waits for a `when`.
@@ -52,9 +82,9 @@ impl Ledger {
         let other_arbiter = || refused(Cause::IdUsed, "has had this deal from an arbiter of another version");
         let key = self.key_of(id, account);
         match key {
-            Some(Key::Try(name)) if self.held.contains(&name) => return Err(under_way()),
-            Some(Key::Hold(_, hold)) if self.holds.contains(&hold) => return Err(under_way()),
-            Some(Key::Try(name)) => return Err(Objection::Paid(self.owner(name))),
+            Some(Key::Try(name)) if self.tries.held.contains(&name) => return Err(under_way()),
+            Some(Key::Hold(_, hold)) if self.earlier.holds.contains(&hold) => return Err(under_way()),
+            Some(Key::Try(name)) => return Err(Objection::Paid(self.connections.owner(name))),
             Some(Key::Hold(escrow, _)) => return Err(self.paid_earlier(escrow)),
             Some(Key::EarlierDeal) => return Err(other_arbiter()),
             Some(Key::Refunded) | None => {}
@@ -75,7 +105,7 @@ impl Ledger {
         }
         match self.retention.check(id) {
             Err(reason)
-                if !self.awaited_ids.contains(&(account, id.to_string()))
+                if !self.keys.awaited_ids.contains(&(account, id.to_string()))
                     && !self.is_unpaid_item(id, account) =>
             {
                 Err(Objection::Refused(reason))
@@ -86,55 +116,36 @@ impl Ledger {
 
     /// All of a file's items have its date, though some may wait for long after others are forgotten.
     fn is_unpaid_item(&self, id: &Id, account: u64) -> bool {
-        self.items_floor.get(&0).is_some_and(|floor| id.date() > Some(floor))
+        self.keys.items_floor.get(&0).is_some_and(|floor| id.date() > Some(floor))
             && self
                 .item_name(id, account)
-                .is_some_and(|name| self.run_from(name).is_none_or(|(_, first)| first > name.1))
+                .is_some_and(|name| self.keys.run_from(name).is_none_or(|(_, first)| first > name.1))
     }
 
     fn item_name(&self, id: &Id, account: u64) -> Option<(KeyName, u32)> {
         id.as_item().map(|(file, place)| ((Id::of(file).key(self.counts.salt), account), place))
     }
 
-    /// The last and the first place of the file's next run of forgotten items.
-    fn run_from(&self, name: (KeyName, u32)) -> Option<(u32, u32)> {
-        let ((file, last), first) = self.forgotten_items.iter_from(&name).next()?;
-        (file == name.0).then_some((last, first))
-    }
-
     pub(super) fn forget_item(&mut self, id: &Id, account: u64) {
         let Some((file, place)) = self.item_name(id, account) else { return };
-        let last = match self.run_from((file, place)) {
+        let last = match self.keys.run_from((file, place)) {
             Some((_, first)) if first <= place => return,
             Some((last, first)) if first - 1 == place => last,
             _ => place,
         };
-        let first = place.checked_sub(1).and_then(|before| self.forgotten_items.remove(&(file, before)));
-        self.forgotten_items.insert(&(file, last), &first.unwrap_or(place));
-    }
-
-    /// An escrow that knows this ledger by several names sends a share of one try under each.
-    pub(super) fn are_one_try(&self, one: TryName, other: TryName) -> bool {
-        let escrow = |number| {
-            let tie = self.connection_name(number);
-            self.connections.get(&tie).filter(|it| it.number == number).map(|it| (tie.0, it.identity))
-        };
-        one.1 == other.1 && escrow(one.0).is_some_and(|it| Some(it) == escrow(other.0))
-    }
-
-    fn owner(&self, (connection, number): TryName) -> Owner {
-        let name = self.connection_name(connection);
-        let escrow =
-            self.connections.get(&name).and_then(|it| self.escrow_name(it.escrow)).unwrap_or_default();
-        Owner { escrow, attempt: Some((name.0, number)) }
+        let first = place.checked_sub(1).and_then(|before| self.keys.forgotten_items.remove(&(file, before)));
+        self.keys.forgotten_items.insert(&(file, last), &first.unwrap_or(place));
     }
 
     pub(super) fn paid_earlier(&self, escrow: EscrowNo) -> Objection {
-        Objection::Paid(Owner { escrow: self.escrow_name(escrow).unwrap_or_default(), attempt: None })
+        Objection::Paid(Owner {
+            escrow: self.connections.escrow_name(escrow).unwrap_or_default(),
+            attempt: None,
+        })
     }
 
     pub(super) fn take_key(&mut self, id: &Id, account: u64, key: Key, is_deal: bool) {
-        self.keys.insert(&self.key_name(id, account), &pack(&key));
+        self.keys.rows.insert(&self.key_name(id, account), &pack(&key));
         if is_deal
             && self.predates_keys()
             && let Some(deal) = id.as_earlier_deal()
@@ -146,22 +157,22 @@ impl Ledger {
     pub(super) fn refund_once_free(&mut self, id: &Id, account: u64) {
         match self.key_of(id, account) {
             None => self.take_key(id, account, Key::Refunded, false),
-            Some(Key::Try(name)) if self.held.contains(&name) => {
-                self.refunded_later.insert(&self.key_name(id, account), &())
+            Some(Key::Try(name)) if self.tries.held.contains(&name) => {
+                self.keys.refunded_later.insert(&self.key_name(id, account), &())
             }
             Some(_) => {}
         }
     }
 
     pub(super) fn is_refunded_later(&self, id: &Id, account: u64) -> bool {
-        self.refunded_later.contains(&self.key_name(id, account))
+        self.keys.refunded_later.contains(&self.key_name(id, account))
     }
 
     pub(super) fn free_key(&mut self, id: &Id, account: u64) {
         let name = self.key_name(id, account);
-        match self.refunded_later.remove(&name) {
+        match self.keys.refunded_later.remove(&name) {
             Some(()) => self.take_key(id, account, Key::Refunded, false),
-            None => _ = self.keys.remove(&name),
+            None => _ = self.keys.rows.remove(&name),
         }
     }
 }

@@ -4,15 +4,14 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::{self as rules, Books, Effect, Record, Step};
 
 use super::{
-    IS_CLOSED, Ledger, TryName,
-    earlier::STILL_READING,
+    IS_CLOSED, Ledger,
     keys::Key,
-    tries::{Ended, Session, no_account},
+    migrate::STILL_READING,
+    tries::{Session, no_account},
 };
 use crate::{
     Cause,
     cause::Reason,
-    packing::unpack,
     wire::{End, Move, Objection, Owner, Share},
 };
 
@@ -39,7 +38,7 @@ impl Unheld<'_> {
         }
         let is_own = || {
             matches!(ledger.key_of(&share.id, account), Some(Key::Try(holder))
-                if ledger.are_one_try(holder, (session.connection.number, *number)))
+                if ledger.connections.are_one_try(holder, (session.connection.number, *number)))
         };
         match ledger.check_key(&share.id, account, None, *is_deal) {
             Err(Objection::Declined(reason)) => Err(Objection::Declined(reason.at(leg))),
@@ -97,15 +96,6 @@ impl Books for Unheld<'_> {
 }
 
 impl Ledger {
-    /// For a try that it does not hold.
-    pub(super) fn ended_record(&self, name: TryName) -> Record {
-        match self.ended.get(&name).map(|row| unpack(&row)) {
-            Some(Ended { tag: Some(_), end, .. }) => Record::Ended(end),
-            Some(Ended { tag: None, .. }) => Record::Declined,
-            None => Record::Nothing,
-        }
-    }
-
     pub(super) fn reserve_try(
         &mut self,
         session: &mut Session,
@@ -116,12 +106,10 @@ impl Ledger {
         may_wait: bool,
     ) -> Result<(), Objection> {
         let (name, is_deal) = ((session.connection.number, number), timeout_ms.is_none());
-        if self.held.contains(&name) {
+        if self.tries.held.contains(&name) {
             return self.confirm_hold(session, number, is_deal);
         }
-        if self.has_late_currency()
-            && self.knows_currency_after.get(&name.0).is_none_or(|last| number <= last)
-        {
+        if self.has_late_currency() && !self.connections.knows_currency_at(name) {
             let why = "the ledger has been given a currency; upgrade the escrow, and `connect` it again";
             return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, why)));
         }
@@ -148,9 +136,9 @@ impl Ledger {
         let name = (session.connection.number, number);
         let Step { effect, answer } = rules::confirm(is_deal, || self.standing(name));
         match effect {
-            Some(Effect::Agree) => _ = self.unscreened.remove(&name),
+            Some(Effect::Agree) => _ = self.tries.unscreened.remove(&name),
             Some(Effect::DeclineHold) => {
-                let held = self.hold_named(name);
+                let held = self.tries.hold(name);
                 let moves = held.share.moves.clone();
                 self.decline_hold(session, number, held);
                 self.review_funds(&moves);
@@ -169,9 +157,9 @@ impl Ledger {
         share: Option<Share>,
     ) -> Result<(), Objection> {
         let name = (session.connection.number, number);
-        let row = self.held.remove(&name);
-        let record = if row.is_some() { Record::Held } else { self.ended_record(name) };
-        let is_pruned = record == Record::Nothing && self.forgotten.get(&name.0) >= Some(number);
+        let row = self.tries.held.remove(&name);
+        let record = if row.is_some() { Record::Held } else { self.tries.ended_record(name) };
+        let is_pruned = record == Record::Nothing && self.tries.forgotten.get(&name.0) >= Some(number);
         let mut unheld = share.as_ref().map(|share| Unheld {
             ledger: self,
             session,

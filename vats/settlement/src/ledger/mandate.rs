@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Act, Ledger, Recalled, earlier::too_old};
+use super::{Acceptance, Act, Ledger, Recalled, migrate::too_old};
 use crate::{Accounts, Cause, Decision, Drift, Page, cause::Reason, check_name, is_default, party::Role};
 
 /// The mandate that every teller of version 0.3 stands for. It is always revoked.
@@ -149,49 +149,86 @@ impl Sums {
     }
 }
 
-impl Ledger {
-    pub(super) fn grant(&self, name: &str) -> Result<Grant> {
-        self.mandates.get(name).ok_or_else(|| format!("there is no mandate `{name}`").into())
+/// What each escrow may do, and how far it has gone.
+#[section]
+#[derive(Default)]
+pub(super) struct Mandates {
+    #[map(name = "mandates")]
+    pub grants: Map<String, Grant>,
+    pub positions: Map<String, Sums>,
+    #[map(name = "former_terms")]
+    pub former_terms: Map<String, Vec<Terms>>,
+    /// How far below and above each limit a book may go, since the shifts that followed its tries are replayed before them.
+    #[map(name = "leeway")]
+    pub leeway: Map<String, (u64, u64)>,
+    /// The mandate and the amount of each shift, by ID.
+    #[map(name = "shifts")]
+    pub shifts: Map<String, (String, i64)>,
+    /// Each reference that it has revoked, with its name if it was a mandate.
+    #[map(name = "revoked")]
+    pub revoked: Map<Ref, Option<String>>,
+    /// One row, if it accepts members.
+    #[map(name = "acceptance")]
+    pub acceptance: Map<u8, Acceptance>,
+    /// Whether each member's mandate follows that, or was set by hand. Version 0.6 did not say.
+    #[map(name = "accepted")]
+    pub accepted: Map<String, bool>,
+}
+
+impl Mandates {
+    pub fn grant(&self, name: &str) -> Result<Grant> {
+        self.grants.get(name).ok_or_else(|| format!("there is no mandate `{name}`").into())
     }
 
-    pub(super) fn sums(&self, name: &str) -> Sums {
+    pub fn sums(&self, name: &str) -> Sums {
         self.positions.get(name).unwrap_or_default()
     }
 
-    pub(super) fn show_mandate(&self, name: &str, Grant { terms, revoked, .. }: Grant) -> Position {
+    pub fn show(&self, name: &str, Grant { terms, revoked, .. }: Grant) -> Position {
         let Sums { net, held, incoming } = self.sums(name);
         Position { name: super::members::shown_name(name), terms, net, held, incoming, revoked }
     }
 
-    pub(super) fn list_mandates(
-        &self,
-        after: Option<&String>,
-        limit: Option<usize>,
-    ) -> Page<Position, String> {
+    pub fn list(&self, after: Option<&String>, limit: Option<usize>) -> Page<Position, String> {
         let mut ranges = 0;
         let has_room = |Grant { terms, .. }: &Grant| {
             ranges += terms.ranges();
             ranges < PAGE_RANGES
         };
-        Page::within(self.mandates.iter_after(after), limit, has_room, |name, grant| {
-            Some(self.show_mandate(name, grant))
+        Page::within(self.grants.iter_after(after), limit, has_room, |name, grant| {
+            Some(self.show(name, grant))
         })
     }
 
-    pub(super) fn terms_in_force(&self, name: &str, generation: Option<u32>) -> Result<Terms, Reason> {
+    pub fn terms_in_force(&self, name: &str, generation: Option<u32>) -> Result<Terms, Reason> {
         let is_in_force =
             |grant: &Grant| !grant.revoked && generation.is_none_or(|it| it == grant.generation);
-        let terms = self.mandates.get(name).filter(is_in_force).map(|grant| grant.terms);
+        let terms = self.grants.get(name).filter(is_in_force).map(|grant| grant.terms);
         terms.ok_or_else(|| Reason::new(Cause::NotAllowed, format!("the mandate `{name}` has been revoked")))
     }
 
     /// The name and generation of a mandate that an escrow shows.
-    pub(super) fn recognise(&self, this: Ref<Self>, mandate: Ref<Mandate>) -> Result<(String, u32)> {
+    pub fn recognise(&self, this: Ref<Ledger>, mandate: Ref<Mandate>) -> Result<(String, u32)> {
         let name = mandate.is_own().then(|| mandate.read(|it| it.name.clone().filter(|_| it.ledger == this)));
         let name = name.flatten().ok_or("that is no mandate of this ledger")?;
         self.grant(&name).map(|grant| (name, grant.generation))
     }
 
+    pub fn drift(&self, name: &str, terms: &Terms) -> Result<Option<Drift>> {
+        let present = self.grant(name)?.terms;
+        let Terms { debit, credit, limit } = &present;
+        let credit = credit.as_ref().map(|credit| format!(" and credit {:?}", credit.0)).unwrap_or_default();
+        let how = format!("the mandate `{name}` may debit {:?}{credit}, with a limit of {limit}", debit.0);
+        Ok((present != *terms).then_some(Drift::Changed(how)))
+    }
+
+    /// Terms that a mandate has had since the backup, within which a book may have tries.
+    pub fn former_terms(&self, mandate: &str) -> Vec<Terms> {
+        self.former_terms.get(mandate).unwrap_or_default()
+    }
+}
+
+impl Ledger {
     pub(super) fn give_mandate(
         &mut self,
         this: Ref<Self>,
@@ -201,7 +238,7 @@ impl Ledger {
         self.check_has_log()?;
         check_name(&name, "a mandate's")?;
         terms.credit.iter().chain([&terms.debit]).try_for_each(Accounts::check)?;
-        let mut grant = self.mandates.get(&name).unwrap_or_else(|| Grant::new(terms.clone()));
+        let mut grant = self.mandates.grants.get(&name).unwrap_or_else(|| Grant::new(terms.clone()));
         ensure!(
             !grant.revoked || grant.may_return,
             "the mandate `{name}` has been revoked; only `renew_mandate` takes that back"
@@ -214,27 +251,28 @@ impl Ledger {
     }
 
     pub(super) fn change_mandate(&mut self, name: &str, grant: &Grant) {
-        if self.mandates.get(name).is_none_or(|before| before.state() != grant.state()) {
+        if self.mandates.grants.get(name).is_none_or(|before| before.state() != grant.state()) {
             self.log(&Act::Mandate(name.to_owned(), grant.state()));
         }
         self.keep_mandate(name, grant);
     }
 
     fn keep_mandate(&mut self, name: &str, grant: &Grant) {
-        self.keep_former_terms(name, Vec::from_iter(self.terms_in_force(name, None)));
+        self.keep_former_terms(name, Vec::from_iter(self.mandates.terms_in_force(name, None)));
         if let Some(earlier) =
-            self.mandates.get(name).and_then(|it| it.mandate).filter(|it| Some(*it) != grant.mandate)
+            self.mandates.grants.get(name).and_then(|it| it.mandate).filter(|it| Some(*it) != grant.mandate)
         {
-            self.revoked.insert(&earlier.cast::<Any>(), &Some(name.to_owned()));
+            self.mandates.revoked.insert(&earlier.cast::<Any>(), &Some(name.to_owned()));
             earlier.revoke();
         }
-        self.mandates.insert(name, grant);
+        self.mandates.grants.insert(name, grant);
     }
 
     /// From the log. What was given before a revocation had come back does not undo that.
     pub(super) fn restore_mandate(&mut self, name: &str, state: State) {
         let State { debit, credit, limit, revoked, may_return, generation } = state;
-        let (present, mandate) = self.mandates.get(name).map_or((0, None), |it| (it.generation, it.mandate));
+        let (present, mandate) =
+            self.mandates.grants.get(name).map_or((0, None), |it| (it.generation, it.mandate));
         if revoked || generation >= present {
             let (terms, mandate) =
                 (Terms { debit, credit, limit }, mandate.filter(|_| !revoked && generation == present));
@@ -247,26 +285,18 @@ impl Ledger {
 
     pub(super) fn renew_grant(&mut self, this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
         ensure!(name != OLD_TELLERS, "the tellers of version 0.3 stay revoked");
-        let grant = Grant { may_return: true, ..self.grant(&name)? };
-        self.mandates.insert(&name, &grant);
+        let grant = Grant { may_return: true, ..self.mandates.grant(&name)? };
+        self.mandates.grants.insert(&name, &grant);
         self.give_mandate(this, name, grant.terms)
     }
 
     pub(super) fn take_mandate(&mut self, name: &str, may_return: bool) -> Result<Position> {
         self.check_has_log()?;
-        let grant = self.grant(name)?;
+        let grant = self.mandates.grant(name)?;
         let generation = grant.generation + u32::from(!grant.revoked);
         let grant = Grant { revoked: true, mandate: None, may_return, generation, ..grant };
         self.change_mandate(name, &grant);
-        Ok(self.show_mandate(name, grant))
-    }
-
-    pub(super) fn mandate_drift(&self, name: &str, terms: &Terms) -> Result<Option<Drift>> {
-        let present = self.grant(name)?.terms;
-        let Terms { debit, credit, limit } = &present;
-        let credit = credit.as_ref().map(|credit| format!(" and credit {:?}", credit.0)).unwrap_or_default();
-        let how = format!("the mandate `{name}` may debit {:?}{credit}, with a limit of {limit}", debit.0);
-        Ok((present != *terms).then_some(Drift::Changed(how)))
+        Ok(self.mandates.show(name, grant))
     }
 
     pub(super) fn drop_mandate(&mut self, mandate: Ref<Mandate>) -> Result<()> {
@@ -275,13 +305,15 @@ impl Ledger {
     }
 
     pub(super) fn shift_net(&mut self, id: &str, name: &str, amount: i64) {
-        let mut sums = self.sums(name);
+        let mut sums = self.mandates.sums(name);
         sums.net += i128::from(amount);
-        self.positions.insert(name, &sums);
-        self.shifts.insert(id, &(name.to_owned(), amount));
+        self.mandates.positions.insert(name, &sums);
+        self.mandates.shifts.insert(id, &(name.to_owned(), amount));
         if !self.is_whole() {
-            let (down, up) = self.leeway.get(name).unwrap_or_default();
-            self.leeway.insert(name, &(down.saturating_sub_signed(amount), up.saturating_add_signed(amount)));
+            let (down, up) = self.mandates.leeway.get(name).unwrap_or_default();
+            self.mandates
+                .leeway
+                .insert(name, &(down.saturating_sub_signed(amount), up.saturating_add_signed(amount)));
         }
     }
 }
@@ -341,7 +373,7 @@ impl Mandate {
         self.ledger.read(|ledger| {
             ledger.check_has_log()?;
             let name = self.name.as_deref().unwrap_or(OLD_TELLERS);
-            let scope = ledger.terms_in_force(name, None)?;
+            let scope = ledger.mandates.terms_in_force(name, None)?;
             let within = terms
                 .iter()
                 .copied()

@@ -7,7 +7,7 @@
 use vatkeep_sdk::{member, prelude::*};
 
 use super::{Act, Ledger, Mandate, Terms};
-use crate::{Accounts, Cause, check_name, party::Role};
+use crate::{Accounts, Cause, check_name, ledger::Mandates, party::Role};
 
 const PREFIX: &str = "member:";
 const CHANGED_AT_ONCE: usize = 200;
@@ -48,7 +48,7 @@ fn terms_of(acceptance: Option<Acceptance>) -> Terms {
 /// Changes the acceptance, and every mandate that follows it.
 pub(super) async fn accept(this: Ref<Ledger>, acceptance: Option<Acceptance>) -> Result<()> {
     let before = this.update(|ledger| {
-        let before = ledger.acceptance.get(&0);
+        let before = ledger.mandates.acceptance.get(&0);
         ledger.accept(acceptance.as_ref());
         ledger.log(&Act::Accept(acceptance.clone().map(|it| (it.limit, it.credit))));
         before
@@ -61,16 +61,29 @@ pub(super) async fn accept(this: Ref<Ledger>, acceptance: Option<Acceptance>) ->
     Ok(())
 }
 
+impl Mandates {
+    /// The name under which the mandate that an operator calls this is kept.
+    pub fn stored_name(&self, name: &str) -> Result<String> {
+        check_name(name, "a mandate's")?;
+        let Some(rest) = name.strip_prefix(PREFIX).filter(|_| !self.grants.contains(name)) else {
+            return Ok(name.to_owned());
+        };
+        let (member, vat) = rest.split_once('/').unwrap_or((rest, "escrow"));
+        mandate_name(member, vat)
+    }
+}
+
 impl Ledger {
     /// Returns where to go on from. A mandate of version 0.6 follows the acceptance if it has the terms of the one `before`.
     fn spread_acceptance(&mut self, after: &String, before: Option<Acceptance>) -> Result<Option<String>> {
         self.check_has_log()?;
-        let (before, terms) = (before.map(|it| terms_of(Some(it))), terms_of(self.acceptance.get(&0)));
-        let names = self.mandates.iter_after(Some(after)).map(|(name, _)| name);
+        let (before, terms) =
+            (before.map(|it| terms_of(Some(it))), terms_of(self.mandates.acceptance.get(&0)));
+        let names = self.mandates.grants.iter_after(Some(after)).map(|(name, _)| name);
         let names = Vec::from_iter(names.take_while(|name| name.starts_with(PREFIX)).take(CHANGED_AT_ONCE));
         for name in names.iter().filter(|name| !name.contains('/')) {
-            let mut grant = self.grant(name)?;
-            if self.accepted.get(name).unwrap_or(before.as_ref() == Some(&grant.terms)) {
+            let mut grant = self.mandates.grant(name)?;
+            if self.mandates.accepted.get(name).unwrap_or(before.as_ref() == Some(&grant.terms)) {
                 self.mark_accepted(name, true);
                 grant.terms = terms.clone();
                 self.change_mandate(name, &grant);
@@ -80,8 +93,8 @@ impl Ledger {
     }
 
     fn mark_accepted(&mut self, name: &str, is_accepted: bool) {
-        if name.starts_with(PREFIX) && self.accepted.get(name) != Some(is_accepted) {
-            self.accepted.insert(name, &is_accepted);
+        if name.starts_with(PREFIX) && self.mandates.accepted.get(name) != Some(is_accepted) {
+            self.mandates.accepted.insert(name, &is_accepted);
             self.log(&Act::Accepted(name.to_owned(), is_accepted));
         }
     }
@@ -95,20 +108,10 @@ impl Ledger {
         self.give_mandate(this, name.clone(), terms).inspect(|_| self.mark_accepted(&name, false))
     }
 
-    /// The name under which the mandate that an operator calls this is kept.
-    pub(super) fn stored_name(&self, name: &str) -> Result<String> {
-        check_name(name, "a mandate's")?;
-        let Some(rest) = name.strip_prefix(PREFIX).filter(|_| !self.mandates.contains(name)) else {
-            return Ok(name.to_owned());
-        };
-        let (member, vat) = rest.split_once('/').unwrap_or((rest, "escrow"));
-        mandate_name(member, vat)
-    }
-
     pub(super) fn accept(&mut self, acceptance: Option<&Acceptance>) {
         match acceptance {
-            Some(acceptance) => self.acceptance.insert(&0, acceptance),
-            None => _ = self.acceptance.remove(&0),
+            Some(acceptance) => self.mandates.acceptance.insert(&0, acceptance),
+            None => _ = self.mandates.acceptance.remove(&0),
         }
     }
 
@@ -116,12 +119,17 @@ impl Ledger {
     pub(super) fn refuse_member(&mut self, this: Ref<Self>, name: &str) -> Result<()> {
         check_name(name, "a member's")?;
         let main = mandate_name(name, "escrow")?;
-        if !self.mandates.contains(&main) {
+        if !self.mandates.grants.contains(&main) {
             self.give_mandate(this, main.clone(), nothing())?;
         }
         self.mark_accepted(&main, false);
-        let all = self.mandates.iter_from(&main).map(|(name, _)| name).take_while(|it| it.starts_with(&main));
-        let in_force = Vec::from_iter(all.filter(|name| self.terms_in_force(name, None).is_ok()));
+        let all = self
+            .mandates
+            .grants
+            .iter_from(&main)
+            .map(|(name, _)| name)
+            .take_while(|it| it.starts_with(&main));
+        let in_force = Vec::from_iter(all.filter(|name| self.mandates.terms_in_force(name, None).is_ok()));
         in_force.into_iter().try_for_each(|name| self.give_mandate(this, name, nothing()).map(drop))
     }
 
@@ -130,10 +138,10 @@ impl Ledger {
         self.check_has_log().map_err(|error| Cause::LedgerUnavailable.refusal(error.message()))?;
         let (id, vat) = address.split_once('/').ok_or("that is no address")?;
         let name = mandate_name(id, vat)?;
-        let is_new = !self.mandates.contains(&name);
+        let is_new = !self.mandates.grants.contains(&name);
         let terms = match is_new {
-            false => self.terms_in_force(&name, None).ok(),
-            true => (vat == "escrow").then(|| terms_of(self.acceptance.get(&0))),
+            false => self.mandates.terms_in_force(&name, None).ok(),
+            true => (vat == "escrow").then(|| terms_of(self.mandates.acceptance.get(&0))),
         };
         match terms.filter(|terms| *terms != nothing()) {
             Some(terms) => {

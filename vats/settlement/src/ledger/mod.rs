@@ -4,10 +4,10 @@
 //! Every change to a balance is one entry in the statement.
 
 mod account;
+mod connections;
 mod controls;
 mod dates;
 mod door;
-mod earlier;
 mod forget;
 mod holds;
 mod inquiries;
@@ -15,6 +15,7 @@ mod keys;
 mod life;
 mod mandate;
 mod members;
+mod migrate;
 mod offers;
 mod overdue;
 mod recount;
@@ -26,27 +27,30 @@ mod tries;
 
 use account::Account;
 pub use account::Balance;
+use connections::Connections;
 use controls::Control;
 pub use controls::{AccountControls, Controls, Freeze, Limits};
+use dates::Dating;
 use door::{Connection, ConnectionNo};
 pub use door::{Door, DoorCalls, Welcome};
-use earlier::{Caller, LedgerV1, Mark, MarkKey, Marks, Reserved, too_old};
-pub use earlier::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
 pub use holds::OpenHold;
 pub use inquiries::IdState;
-use keys::KeyName;
-use mandate::{Grant, Sums};
+use keys::Keys;
+use mandate::Mandates;
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use members::Acceptance;
-use overdue::Group;
-use recovery::Act;
+use migrate::{Caller, EarlierRows, LedgerV1, Reserved, too_old};
+pub use migrate::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
+use overdue::HoldAlarms;
+use recount::Days;
 pub(crate) use recovery::IS_CLOSED;
+use recovery::{Act, Restoration};
 pub use recovery::{LedgerAgent, LedgerAgentCalls};
-use screening::Unscreened;
+use screening::Hook;
 pub use screening::{Proposal, ProposedLeg, SCREEN_GRANT, Screening, Verdict};
 use statement::Change;
 pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
-use tries::TryName;
+use tries::{Tries, TryName};
 use vatkeep_sdk::prelude::*;
 
 use crate::{
@@ -71,152 +75,43 @@ type EscrowNo = u32;
 pub struct Ledger {
     accounts: Map<u64, Account>,
     statement: Map<u64, Change>,
-    /// Those of escrows before version 0.6.
-    holds: Map<u64, Reserved>,
     resolutions: Map<u64, HoldResolution>,
-    /// How many holds are open in each group but the newest.
-    groups: Map<u64, u64>,
-    mandates: Map<String, Grant>,
-    positions: Map<String, Sums>,
-    /// The IDs that each account has paid, has on hold, or has had refunded.
-    #[map(name = "keys")]
-    keys: Map<KeyName, Bytes>,
-    /// By an escrow's address, and its name for this ledger.
-    #[map(name = "connections")]
-    connections: Map<(String, String), Connection>,
-    #[map(name = "connection_names")]
-    connection_names: Map<ConnectionNo, (String, String)>,
-    #[map(name = "held")]
-    held: Map<TryName, Bytes>,
-    #[map(name = "ended")]
-    ended: Map<TryName, Bytes>,
-    /// The rows that it had as a deal's witness, without their terms, once those are pruned.
-    #[map(name = "deal_facts")]
-    deal_facts: Map<TryName, Bytes>,
-    /// The latest try of each connection whose end has been deleted.
-    #[map(name = "forgotten")]
-    forgotten: Map<ConnectionNo, u64>,
+    #[section]
+    #[serde(skip)]
+    mandates: Mandates,
+    #[section]
+    #[serde(skip)]
+    keys: Keys,
+    #[section]
+    #[serde(skip)]
+    tries: Tries,
     #[map(name = "clocks")]
     clocks: Map<u8, crate::retention::Lead>,
     /// One row. Every crank reads the root, and few need these.
     #[map(name = "helpers")]
     helpers: Map<u8, (Ref<Party>, Ref<LedgerAgent>)>,
-    /// The connections whose book has yet to be asked for, and those that have had it without some ledgers' reports.
-    #[map(name = "unasked")]
-    unasked: Map<Tie, ()>,
-    #[map(name = "partial")]
-    partial: Map<Tie, EscrowNo>,
-    /// The connections whose escrow is gone for good.
-    #[map(name = "orphaned")]
-    orphaned: Map<ConnectionNo, EscrowNo>,
-    /// The connections that have had a deal, those whose escrow has yet to be asked for an object to watch, and those objects.
-    #[map(name = "watched")]
-    watched: Map<ConnectionNo, ()>,
-    #[map(name = "unsought")]
-    unsought: Map<ConnectionNo, ()>,
-    #[map(name = "witnesses")]
-    witnesses: Map<(Ref, ConnectionNo), ()>,
-    /// Keys that a book has refunded while a hold from the backup had them.
-    #[map(name = "refunded_later")]
-    refunded_later: Map<KeyName, ()>,
-    /// The hold that had a deal's key when a book put the deal back.
-    #[map(name = "rivals")]
-    rivals: Map<TryName, TryName>,
-    /// The mandate that a connection had up to a try.
-    #[map(name = "former_mandates")]
-    former_mandates: Map<TryName, Option<(String, u32)>>,
-    #[map(name = "former_terms")]
-    former_terms: Map<String, Vec<Terms>>,
-    /// How far below and above each limit a book may go, since the shifts that followed its tries are replayed before them.
-    #[map(name = "leeway")]
-    leeway: Map<String, (u64, u64)>,
-    #[map(name = "conflicts")]
-    conflicts: Map<String, ()>,
-    /// The mandate and the amount of each shift, by ID.
-    #[map(name = "shifts")]
-    shifts: Map<String, (String, i64)>,
-    /// Each reference that it has revoked, with its name if it was a mandate.
-    #[map(name = "revoked")]
-    revoked: Map<Ref, Option<String>>,
-    /// One row, if it has a hook.
-    #[map(name = "screening")]
-    screening: Map<u8, Screening>,
-    #[map(name = "unscreened")]
-    unscreened: Map<TryName, Unscreened>,
-    /// Dated IDs whose keys have never been forgotten, by account.
-    #[map(name = "awaited_ids")]
-    awaited_ids: Map<(u64, String), ()>,
-    /// The runs of a file's items whose keys have been forgotten: the first place, by the last.
-    #[map(name = "forgotten_items")]
-    forgotten_items: Map<(KeyName, u32), u32>,
-    /// One row, once those are noted: the floor until then.
-    #[map(name = "items_floor")]
-    items_floor: Map<u8, Time>,
-    #[map(name = "first_controls")]
-    first_controls: Map<u64, recount::FirstControl>,
-    /// For each account, the incarnation whose recovery cannot tell its payments' days by their times.
-    #[map(name = "unsure_days")]
-    unsure_days: Map<u64, u64>,
-    #[map(name = "doubtful")]
-    doubtful: Map<u64, recount::Doubtful>,
-    /// One row each: see [`dates`].
-    #[map(name = "floor")]
-    floor: Map<u8, Time>,
-    #[map(name = "gap")]
-    gap: Map<u8, dates::Gap>,
-    /// One row: the most by which the wall clock has been ahead of the steady one.
-    #[map(name = "greatest_lead")]
-    greatest_lead: Map<u8, i64>,
-    /// What each [offer](offers) holds, by account and try.
-    #[map(name = "offers")]
-    offers: Map<(u64, TryName), i64>,
-    /// What hooks have left here, and the same by when it may go.
-    #[map(name = "memos")]
-    memos: Map<screening::MemoKey, (String, Time)>,
-    #[map(name = "memo_ends")]
-    memo_ends: Map<(Time, String, String), ()>,
-    /// When each account's controls last counted a payment.
-    #[map(name = "counted_at")]
-    counted_at: Map<u64, Moment>,
-    /// One row, if an escrow may have connected it before it had its currency.
-    #[map(name = "late_currency")]
-    late_currency: Map<u8, ()>,
-    /// The last try that each connection's escrow drafted without knowing such a currency.
-    #[map(name = "knows_currency_after")]
-    knows_currency_after: Map<ConnectionNo, u64>,
-    /// One row: it may lack settlements of escrows before version 0.6 that were submitted from then on. Version 0.6 kept none.
-    #[map(name = "earlier_since")]
-    earlier_since: Map<u8, Time>,
-    marks: Map<MarkKey, Marks>,
-    unnamed_marks: Map<(MarkKey, Mark), ()>,
-    /// The account and amount of each pruned entry whose leg names no escrow.
-    unnamed_terms: Map<u64, (u64, i64)>,
-    /// Version 0.3's marks of adjusted legs, until they have been replaced.
-    adjustments: Map<(String, u32), u64>,
-    escrow_numbers: Map<String, EscrowNo>,
-    escrow_names: Map<EscrowNo, String>,
-    /// Witnesses are known by a number, since a lost one's reference may work again after a restore.
-    escrows: Map<Ref, Caller>,
-    lost_escrows: Map<u64, Time>,
-    /// What each escrow of version 0.5 has connected it as.
-    #[map(name = "aliases")]
-    aliases: Map<(EscrowNo, String), ()>,
-    /// One row, if it accepts members.
-    #[map(name = "acceptance")]
-    acceptance: Map<u8, Acceptance>,
-    /// Whether each member's mandate follows that, or was set by hand. Version 0.6 did not say.
-    #[map(name = "accepted")]
-    accepted: Map<String, bool>,
+    #[section]
+    #[serde(skip)]
+    hook: Hook,
+    #[section]
+    #[serde(skip)]
+    days: Days,
+    #[section]
+    #[serde(skip)]
+    dating: Dating,
     counts: Counts,
     feed: Feed,
-    group: Group,
+    #[section]
+    #[serde(rename = "group")]
+    alarms: HoldAlarms,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     currency: Option<String>,
     /// It may have lost an escrow.
     #[serde(default, skip_serializing_if = "is_default")]
     wary: bool,
-    #[serde(default, skip_serializing_if = "is_default")]
-    has_unnamed: bool,
+    #[section]
+    #[serde(default, skip_serializing_if = "EarlierRows::has_none_unnamed", rename = "has_unnamed")]
+    earlier: EarlierRows,
     /// Version 0.3 wrote the entries up to this one, and they have no marks yet.
     #[serde(default, skip_serializing_if = "is_default")]
     unmarked: u64,
@@ -226,8 +121,9 @@ pub struct Ledger {
     /// Version 0.6 or later has run it.
     #[serde(default)]
     keeps_keys: bool,
-    #[serde(default)]
-    connected: ConnectionNo,
+    #[section]
+    #[serde(default, rename = "connected")]
+    connections: Connections,
     /// If an earlier version has run it: how many entries that had pruned.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unkeyed: Option<u64>,
@@ -236,9 +132,9 @@ pub struct Ledger {
     /// The connections up to this one have nothing more to forget in the present pass.
     #[serde(default, skip_serializing_if = "is_default")]
     swept: ConnectionNo,
-    /// The history in which it is closed, but knows which connections lack a book.
-    #[serde(default, skip_serializing_if = "is_default")]
-    listens_in: u64,
+    #[section]
+    #[serde(default, skip_serializing_if = "Restoration::is_idle", rename = "listens_in")]
+    recovery: Restoration,
     /// While books lack a ledger's report, only their escrow knows which IDs that one may have. With several, it is no one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     only_debtor: Option<EscrowNo>,
@@ -430,7 +326,7 @@ impl Ledger {
     }
 
     pub fn screening(&self) -> Result<Option<Screening>> {
-        self.check_has_log().map(|()| self.screening.get(&0))
+        self.check_has_log().map(|()| self.hook.screening.get(&0))
     }
 
     pub fn balances(&self, after: Option<u64>, limit: Option<usize>) -> Page<Balance, u64> {
@@ -479,7 +375,7 @@ impl Ledger {
     /// Gives a counterparty a mandate, or changes the terms of the one that it has. Its position stays.
     pub async fn mandate(this: Ref<Self>, name: String, terms: Terms) -> Result<Ref<Mandate>> {
         party::await_log(this).await;
-        let name = this.read(|ledger| ledger.stored_name(&name))?;
+        let name = this.read(|ledger| ledger.mandates.stored_name(&name))?;
         let mandate = this.update(|ledger| ledger.give_by_hand(this, name.clone(), terms.clone()))?;
         recorded(this).await.map(|()| mandate)
     }
@@ -498,7 +394,7 @@ impl Ledger {
     }
 
     pub fn acceptance(&self) -> Option<Acceptance> {
-        self.acceptance.get(&0)
+        self.mandates.acceptance.get(&0)
     }
 
     /// Leaves a member's mandate with no account and no limit, until `mandate` gives it others.
@@ -511,15 +407,15 @@ impl Ledger {
     /// Breaks the mandate's reference, wherever it is. Its open holds can still be ended.
     pub async fn revoke_mandate(this: Ref<Self>, name: String) -> Result<Position> {
         party::await_log(this).await;
-        let name = this.read(|ledger| ledger.stored_name(&name))?;
+        let name = this.read(|ledger| ledger.mandates.stored_name(&name))?;
         let position = this.update(|ledger| ledger.take_mandate(&name, false))?;
         recorded(this).await.map(|()| position)
     }
 
     /// For `vatkeep apply`: whether the mandate has other terms than these.
     pub fn drift_of_mandate(&self, _given: Ref, name: String, terms: Terms) -> Result<Option<crate::Drift>> {
-        let name = self.stored_name(&name)?;
-        self.mandate_drift(&name, &terms)
+        let name = self.mandates.stored_name(&name)?;
+        self.mandates.drift(&name, &terms)
     }
 
     /// For `vatkeep apply`: revokes a reader or a mandate. `mandate` can give that name a new one.
@@ -531,7 +427,7 @@ impl Ledger {
         this.update(|ledger| {
             let reader = given.cast::<LedgerReader>();
             if reader.is_own() {
-                ledger.revoked.insert(&given, &None);
+                ledger.mandates.revoked.insert(&given, &None);
                 party::take_back(ledger, reader);
             }
             ledger.drop_mandate(given.cast())
@@ -542,15 +438,15 @@ impl Ledger {
     /// For `vatkeep apply`: the mandate that is in force in the place of a reference that has been revoked.
     pub fn successor_of(&mut self, this: Ref<Self>, given: Ref) -> Result<Option<Ref<Mandate>>> {
         let unknown = "the ledger cannot tell whether a mandate was renewed in its place";
-        let name = self.revoked.get(&given).ok_or(unknown)?;
-        let in_force = name.and_then(|name| Some((self.terms_in_force(&name, None).ok()?, name)));
+        let name = self.mandates.revoked.get(&given).ok_or(unknown)?;
+        let in_force = name.and_then(|name| Some((self.mandates.terms_in_force(&name, None).ok()?, name)));
         in_force.map(|(terms, name)| self.give_mandate(this, name, terms)).transpose()
     }
 
     /// Takes back a revocation. The mandate has its old terms and a new reference.
     pub async fn renew_mandate(this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
         party::await_log(this).await;
-        let mandate = this.update(|ledger| ledger.renew_grant(this, ledger.stored_name(&name)?))?;
+        let mandate = this.update(|ledger| ledger.renew_grant(this, ledger.mandates.stored_name(&name)?))?;
         recorded(this).await.map(|()| mandate)
     }
 
@@ -567,12 +463,12 @@ impl Ledger {
     }
 
     fn shift_once(&mut self, name: &str, amount: i64, id: Option<String>) -> Result<Position> {
-        let name = self.stored_name(name)?;
+        let name = self.mandates.stored_name(name)?;
         self.check_has_log()?;
-        let grant = self.grant(&name)?;
+        let grant = self.mandates.grant(&name)?;
         let id = id.ok_or("give the shift an ID after its amount, so that no repeat adds it twice")?;
         check_id(&id)?;
-        match self.shifts.get(&id) {
+        match self.mandates.shifts.get(&id) {
             Some(earlier) => {
                 ensure!(earlier == (name.clone(), amount), "the ID `{id}` was used for another shift")
             }
@@ -581,7 +477,7 @@ impl Ledger {
                 self.log(&Act::Shift(id, name.clone(), amount));
             }
         }
-        Ok(self.show_mandate(&name, grant))
+        Ok(self.mandates.show(&name, grant))
     }
 
     /// Has the directory at this address keep what a restore would lose. With a lost ledger's `key`, this one takes its place.
@@ -616,9 +512,9 @@ impl Ledger {
         let key = (account, id.to_string());
         if matches!(state, IdState::Unused | IdState::Held)
             && id.date().is_some()
-            && !self.awaited_ids.contains(&key)
+            && !self.keys.awaited_ids.contains(&key)
         {
-            self.awaited_ids.insert(&key, &());
+            self.keys.awaited_ids.insert(&key, &());
             self.log(&Act::Await(account, key.1));
         }
         Ok(state)
@@ -665,23 +561,23 @@ impl Ledger {
     }
 
     pub fn conflicts(&self, after: Option<String>, limit: Option<usize>) -> Page<String, String> {
-        Page::of(self.conflicts.iter_after(after.as_ref()), limit, |conflict, ()| Some(conflict.clone()))
+        Page::of(self.recovery.conflicts_after(after.as_ref()), limit, |conflict, ()| Some(conflict.clone()))
     }
 
     pub fn dismiss(&mut self, conflict: String) {
-        self.dismiss_conflict(&conflict);
+        self.recovery.dismiss_conflict(&conflict);
         self.review();
     }
 
     pub fn mandates(&self, after: Option<String>, limit: Option<usize>) -> Page<Position, String> {
-        self.list_mandates(after.as_ref(), limit)
+        self.mandates.list(after.as_ref(), limit)
     }
 
     /// Those that are connected under a mandate that is in force.
     pub fn escrows(&self, after: Option<Tie>, limit: Option<usize>) -> Page<mandate::User, Tie> {
-        Page::of(self.connections.iter_after(after.as_ref()), limit, |(escrow, _), connection| {
+        Page::of(self.connections.after(after.as_ref()), limit, |(escrow, _), connection| {
             let (name, generation) = connection.mandate?;
-            self.terms_in_force(&name, Some(generation)).ok()?;
+            self.mandates.terms_in_force(&name, Some(generation)).ok()?;
             Some(mandate::User { escrow: escrow.clone(), mandate: members::shown_name(&name) })
         })
     }
@@ -752,7 +648,7 @@ impl Ledger {
 
     /// The holds that a lost escrow made before version 0.6. Each stays frozen until it is resolved.
     pub fn in_doubt(&self, after: Option<u64>, limit: Option<usize>) -> Page<OpenHold, u64> {
-        Page::of(self.holds.iter_after(after.as_ref()), limit, |&number, hold| {
+        Page::of(self.earlier.holds.iter_after(after.as_ref()), limit, |&number, hold| {
             Some(self.show_hold(number, hold)).filter(|hold| hold.escrow_lost)
         })
     }
@@ -770,7 +666,7 @@ impl Ledger {
         let resolution = this.update(|ledger| {
             ledger.check_has_log()?;
             ledger.resolve_orphan(hold, decision, &note);
-            if ledger.holds.contains(&hold) {
+            if ledger.earlier.holds.contains(&hold) {
                 ledger.log(&Act::ResolveEarlier(hold, decision, note.clone()));
             }
             ledger.resolve_earlier(hold, decision, note.clone())
@@ -779,7 +675,7 @@ impl Ledger {
     }
 
     fn resolve_earlier(&mut self, hold: u64, decision: Decision, note: String) -> Result<HoldResolution> {
-        let Some(open) = self.holds.get(&hold) else {
+        let Some(open) = self.earlier.holds.get(&hold) else {
             return self.resolved(hold, decision)?.ok_or_else(|| {
                 format!("hold {hold} is not open, or is one that only its escrow can end").into()
             });
@@ -810,8 +706,8 @@ impl Ledger {
 
     #[on_broken]
     fn escrow_lost(&mut self, this: Ref<Self>, witness: Ref, error: Error) {
-        if let Some(Caller { number, .. }) = self.escrows.remove(&witness) {
-            self.lost_escrows.insert(&number, &now());
+        if let Some(Caller { number, .. }) = self.earlier.escrows.remove(&witness) {
+            self.earlier.lost_escrows.insert(&number, &now());
             self.wary = true;
             warn!("an escrow was lost ({error}); `in_doubt` lists any holds that it left");
             if self.unreviewed.replace(0).is_none()

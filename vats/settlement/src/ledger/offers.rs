@@ -13,13 +13,15 @@ impl Ledger {
         self.has_rare_rows = true;
         for it in share.debits() {
             let key = (it.account, name);
-            self.offers.insert(&key, &self.offers.get(&key).unwrap_or(0).saturating_add(it.amount));
+            self.tries
+                .offers
+                .insert(&key, &self.tries.offers.get(&key).unwrap_or(0).saturating_add(it.amount));
         }
     }
 
     pub(super) fn forget_offer(&mut self, name: TryName, share: &Share) {
         if self.has_rare_rows {
-            share.debits().for_each(|it| _ = self.offers.remove(&(it.account, name)));
+            share.debits().for_each(|it| _ = self.tries.offers.remove(&(it.account, name)));
         }
     }
 
@@ -33,9 +35,9 @@ impl Ledger {
         let fits = share.debits().all(|it| {
             let funds = accounts.entry(it.account).or_insert_with(|| {
                 let mut funds = self.accounts.get(&it.account)?;
-                let offers = self.offers.iter_from(&(it.account, TryName::default())).take(MAX_LEGS);
+                let offers = self.tries.offers.iter_from(&(it.account, TryName::default())).take(MAX_LEGS);
                 for ((_, name), amount) in offers.take_while(|(key, _)| key.0 == it.account) {
-                    if self.held.contains(&name) {
+                    if self.tries.held.contains(&name) {
                         funds.end(amount, Decision::Release);
                         has_offers = true;
                     }
@@ -43,7 +45,7 @@ impl Ledger {
                 Some(funds)
             });
             funds.as_mut().is_some_and(|funds| {
-                funds.check_controls(it.account, it.amount, &share.moves, &self.counted_at).is_ok()
+                funds.check_controls(it.account, it.amount, &share.moves, &self.days.counted_at).is_ok()
                     && funds.reserve(it.account, it.amount).is_ok()
             })
         });

@@ -27,9 +27,19 @@ pub(super) struct Group {
     open: u64,
 }
 
-impl Ledger {
+/// The groups of holds that share an alarm.
+#[section]
+#[derive(Default)]
+#[serde(transparent)]
+pub(super) struct HoldAlarms {
+    group: Group,
+    /// How many holds are open in each group but the newest.
+    groups: Map<u64, u64>,
+}
+
+impl HoldAlarms {
     /// Returns the hold's group.
-    pub(super) fn expect_end(&mut self, hold: u64, timeout_ms: u64) -> u64 {
+    pub fn expect_end(&mut self, hold: u64, timeout_ms: u64) -> u64 {
         let timeout = Duration::from_millis(timeout_ms);
         let due = Moment::now() + timeout;
         let group = &mut self.group;
@@ -45,21 +55,7 @@ impl Ledger {
         hold
     }
 
-    /// Raises the alarm for a hold whose escrow has been lost.
-    pub(super) fn review_alarm(&self, number: u64, hold: &Reserved) {
-        if self.lost_escrows.contains(&hold.witness) {
-            OVERDUE.raise(format_args!("{number}, of a lost escrow"));
-        }
-    }
-
-    pub(super) fn clear_alarm(&mut self, number: u64, hold: &Reserved) {
-        if self.wary && self.lost_escrows.contains(&hold.witness) {
-            OVERDUE.clear(format_args!("{number}, of a lost escrow"));
-        }
-        self.leave_group(hold.group);
-    }
-
-    pub(super) fn leave_group(&mut self, group: Option<u64>) {
+    pub fn leave_group(&mut self, group: Option<u64>) {
         let Some(first) = group else { return };
         let leave = |open: &mut u64| {
             *open -= 1;
@@ -73,5 +69,21 @@ impl Ledger {
         if was_last {
             OVERDUE.clear(first);
         }
+    }
+}
+
+impl Ledger {
+    /// Raises the alarm for a hold whose escrow has been lost.
+    pub(super) fn review_alarm(&self, number: u64, hold: &Reserved) {
+        if self.earlier.lost_escrows.contains(&hold.witness) {
+            OVERDUE.raise(format_args!("{number}, of a lost escrow"));
+        }
+    }
+
+    pub(super) fn clear_alarm(&mut self, number: u64, hold: &Reserved) {
+        if self.wary && self.earlier.lost_escrows.contains(&hold.witness) {
+            OVERDUE.clear(format_args!("{number}, of a lost escrow"));
+        }
+        self.alarms.leave_group(hold.group);
     }
 }

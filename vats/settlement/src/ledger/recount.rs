@@ -43,6 +43,35 @@ enum Counts {
     Perhaps,
 }
 
+/// What is needed to count accounts' payments by the day, also after a restore.
+#[section]
+#[derive(Default)]
+pub(super) struct Days {
+    #[map(name = "first_controls")]
+    first_controls: Map<u64, FirstControl>,
+    /// For each account, the incarnation whose recovery cannot tell its payments' days by their times.
+    #[map(name = "unsure_days")]
+    unsure_days: Map<u64, u64>,
+    #[map(name = "doubtful")]
+    doubtful: Map<u64, Doubtful>,
+    /// When each account's controls last counted a payment.
+    #[map(name = "counted_at")]
+    pub counted_at: Map<u64, Moment>,
+}
+
+impl Days {
+    /// In this recovery, no time shows for which day one of the account's payments counted.
+    pub fn doubt(&mut self, account: u64) {
+        self.unsure_days.insert(&account, &incarnation());
+    }
+
+    pub fn set_doubtful(&mut self, account: u64, amount: u64, controls: &Controls) {
+        if amount > 0 {
+            self.doubtful.insert(&account, &Doubtful { amount, day_ends: controls.end_of_day() });
+        }
+    }
+}
+
 impl Ledger {
     pub(super) fn count_from_now(&mut self, account: u64) {
         let is_clear = !self.feed.is_set_back() && !self.may_have_just_paid(account);
@@ -66,16 +95,11 @@ impl Ledger {
 
     /// The earliest stands.
     pub(super) fn date_first_control(&mut self, account: u64, at: Time, cut: Option<Cut>) {
-        let first = match self.first_controls.get(&account) {
+        let first = match self.days.first_controls.get(&account) {
             Some(first) => FirstControl { at: at.min(first.at), cut: first.cut.or(cut), ..first },
             None => FirstControl { at, recovered_in: (!self.is_whole()).then(incarnation), cut },
         };
-        self.first_controls.insert(&account, &first);
-    }
-
-    /// In this recovery, no time shows for which day one of the account's payments counted.
-    pub(super) fn doubt_days(&mut self, account: u64) {
-        self.unsure_days.insert(&account, &incarnation());
+        self.days.first_controls.insert(&account, &first);
     }
 
     fn counts_today(&self, account: u64, day_starts: Time, dated: Dated) -> Counts {
@@ -83,9 +107,9 @@ impl Ledger {
             Recovered::Exact => (dated.at, dated.at),
             Recovered::Between(since, until) => (since, until),
         };
-        let first = self.first_controls.get(&account).filter(|it| it.recovered_in.is_some());
+        let first = self.days.first_controls.get(&account).filter(|it| it.recovered_in.is_some());
         let has_unsure_start = first.as_ref().is_some_and(|it| it.cut.is_some());
-        if has_unsure_start || self.unsure_days.get(&account) == Some(incarnation()) {
+        if has_unsure_start || self.days.unsure_days.get(&account) == Some(incarnation()) {
             let is_recent = latest.0.saturating_add(DAY_MS) >= day_starts.0;
             return if is_recent { Counts::Perhaps } else { Counts::No };
         }
@@ -106,20 +130,14 @@ impl Ledger {
         let counts = self.counts_today(account, controls.start_of_day(), dated);
         if counts == Counts::Perhaps {
             self.has_rare_rows = true;
-            self.set_doubtful(account, self.doubtful_today(account).saturating_add(paid), &controls);
+            self.days.set_doubtful(account, self.doubtful_today(account).saturating_add(paid), &controls);
         }
         counts == Counts::Yes
     }
 
     pub(super) fn doubtful_today(&self, account: u64) -> u64 {
-        let doubtful = self.has_rare_rows.then(|| self.doubtful.get(&account)).flatten();
+        let doubtful = self.has_rare_rows.then(|| self.days.doubtful.get(&account)).flatten();
         doubtful.filter(|it| now() < it.day_ends).map_or(0, |it| it.amount)
-    }
-
-    pub(super) fn set_doubtful(&mut self, account: u64, amount: u64, controls: &Controls) {
-        if amount > 0 {
-            self.doubtful.insert(&account, &Doubtful { amount, day_ends: controls.end_of_day() });
-        }
     }
 
     /// Refuses a share that is within a day's limit only if doubtful payments do not count.
@@ -127,7 +145,7 @@ impl Ledger {
         for debit in share.debits().filter(|it| self.doubtful_today(it.account) > 0) {
             let (account, doubtful) = (debit.account, self.doubtful_today(debit.account));
             let Some(funds) = self.accounts.get(&account) else { continue };
-            let controls = funds.controls_today(account, &self.counted_at);
+            let controls = funds.controls_today(account, &self.days.counted_at);
             let Some(most) = controls.limits.day else { continue };
             let own = share.debits().filter(|it| it.account == account);
             let paying: i128 = own.map(|it| -i128::from(it.amount)).sum();

@@ -95,6 +95,36 @@ impl Screening {
     }
 }
 
+/// The vat that screens its settlements.
+#[section]
+#[derive(Default)]
+pub(super) struct Hook {
+    /// One row, if it has a hook.
+    #[map(name = "screening")]
+    pub screening: Map<u8, Screening>,
+    /// What hooks have left here, and the same by when it may go.
+    #[map(name = "memos")]
+    memos: Map<MemoKey, (String, Time)>,
+    #[map(name = "memo_ends")]
+    memo_ends: Map<(Time, String, String), ()>,
+}
+
+impl Hook {
+    /// Each takes away up to two whose time has come.
+    pub fn set_memo(&mut self, key: &MemoKey, text: &str, until: Time) {
+        for (end, ()) in Vec::from_iter(self.memo_ends.iter().take_while(|(end, ())| end.0 <= now()).take(2))
+        {
+            self.memo_ends.remove(&end);
+            let old = (end.1, end.2);
+            if self.memos.get(&old).is_some_and(|it| it.1 == end.0) {
+                self.memos.remove(&old);
+            }
+        }
+        self.memos.insert(key, &(text.to_owned(), until));
+        self.memo_ends.insert(&(until, key.0.clone(), key.1.clone()), &());
+    }
+}
+
 pub(super) async fn change(this: Ref<Ledger>, screening: Option<Screening>) -> Result<()> {
     screening.as_ref().map(Screening::check).transpose()?;
     this.update(|ledger| {
@@ -120,13 +150,13 @@ pub(super) async fn keep_memo(
                 Cause::LedgerUnavailable.refusal("the ledger was restored, and waits for its directory")
             );
         }
-        let is_hook = ledger.screening.get(&0).is_some_and(|it| it.hook == key.0);
+        let is_hook = ledger.hook.screening.get(&0).is_some_and(|it| it.hook == key.0);
         ensure!(is_hook, "{} has another hook, or none; call its `screen`", vatkeep_sdk::address());
-        if let Some(earlier) = ledger.memos.get(key).filter(|it| it.1 > now()) {
+        if let Some(earlier) = ledger.hook.memos.get(key).filter(|it| it.1 > now()) {
             return Ok(earlier.0 == text && earlier.1 == until);
         }
         if !is_trial {
-            ledger.set_memo(key, text, until);
+            ledger.hook.set_memo(key, text, until);
             ledger.log(&Act::Memo(key.clone(), text.to_owned(), until.0));
         }
         Ok(true)
@@ -165,20 +195,6 @@ pub(super) async fn vote(ledger: Ref<Ledger>, tie: &Tie, number: u64) -> Result<
 }
 
 impl Ledger {
-    /// Each takes away up to two whose time has come.
-    pub(super) fn set_memo(&mut self, key: &MemoKey, text: &str, until: Time) {
-        for (end, ()) in Vec::from_iter(self.memo_ends.iter().take_while(|(end, ())| end.0 <= now()).take(2))
-        {
-            self.memo_ends.remove(&end);
-            let old = (end.1, end.2);
-            if self.memos.get(&old).is_some_and(|it| it.1 == end.0) {
-                self.memos.remove(&old);
-            }
-        }
-        self.memos.insert(key, &(text.to_owned(), until));
-        self.memo_ends.insert(&(until, key.0.clone(), key.1.clone()), &());
-    }
-
     pub(super) fn set_screening(&mut self, screening: Option<&Screening>) {
         self.has_rare_rows |= screening.is_some();
         if let Some(Screening { hook, credits, debits }) = screening {
@@ -187,28 +203,32 @@ impl Ledger {
             _ = hook.with_expiry(crate::PATIENCE).call::<()>("add_ledger", (&self.currency, accounts));
         }
         match screening {
-            Some(screening) => self.screening.insert(&0, screening),
-            None => _ = self.screening.remove(&0),
+            Some(screening) => self.hook.screening.insert(&0, screening),
+            None => _ = self.hook.screening.remove(&0),
         }
     }
 
     pub(super) fn screens(&self, moves: &[Move]) -> bool {
         self.has_rare_rows
-            && self.screening.get(&0).is_some_and(|screening| moves.iter().any(|it| screening.covers(it)))
+            && self
+                .hook
+                .screening
+                .get(&0)
+                .is_some_and(|screening| moves.iter().any(|it| screening.covers(it)))
     }
 
     /// A try that waits for a `when` has no timeout yet.
     #[cold]
     pub(super) fn put_off_vote(&mut self, name: TryName, timeout_ms: Option<u64>) {
         let due = Moment(Moment::now().0.saturating_add(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)));
-        self.unscreened.insert(&name, &Unscreened { history: incarnation(), due });
+        self.tries.unscreened.insert(&name, &Unscreened { history: incarnation(), due });
     }
 
     fn awaiting_vote(&self, tie: &Tie, number: u64) -> Result<(Connection, Held, Moment)> {
         let found = self.connections.get(tie).and_then(|connection| {
             let name = (connection.number, number);
-            let due = self.unscreened.get(&name).filter(|it| it.history == incarnation())?.due;
-            Some((connection, unpack(&self.held.get(&name)?), due))
+            let due = self.tries.unscreened.get(&name).filter(|it| it.history == incarnation())?.due;
+            Some((connection, unpack(&self.tries.held.get(&name)?), due))
         });
         found.ok_or_else(|| Cause::LedgerUnavailable.refusal("the ledger was restored, or the try has ended"))
     }
@@ -216,12 +236,14 @@ impl Ledger {
     /// It has no hook if its legs are no longer screened.
     fn propose(&self, tie: &Tie, number: u64) -> Result<(Option<String>, Proposal)> {
         let ((_, Held { share, .. }, due), screening) =
-            (self.awaiting_vote(tie, number)?, self.screening.get(&0));
+            (self.awaiting_vote(tie, number)?, self.hook.screening.get(&0));
         let screened =
             share.moves.iter().filter(|it| screening.as_ref().is_some_and(|screening| screening.covers(it)));
         let proposal = Proposal {
             id: share.id.to_string(),
-            memo: screening.as_ref().and_then(|it| self.memos.get(&(it.hook.clone(), share.id.to_string()))),
+            memo: screening
+                .as_ref()
+                .and_then(|it| self.hook.memos.get(&(it.hook.clone(), share.id.to_string()))),
             attempt: format!("{}/{number}", tie.0),
             currency: self.currency.clone(),
             legs: screened.map(|&Move { account, amount, .. }| ProposedLeg { account, amount }).collect(),
@@ -237,7 +259,7 @@ impl Ledger {
     fn take_verdict(&mut self, tie: &Tie, number: u64, is_declined: bool) -> Result<()> {
         let (connection, held, _) = self.awaiting_vote(tie, number)?;
         let name = (connection.number, number);
-        self.unscreened.remove(&name);
+        self.tries.unscreened.remove(&name);
         if is_declined {
             let mut session = self.begin_session(connection);
             self.decline_hold(&mut session, number, held);

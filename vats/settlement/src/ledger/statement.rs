@@ -95,9 +95,10 @@ impl Ledger {
             let balance = (!is_put_back && between.is_none()).then_some(balance);
             let dated = dated.or(latest.map(|it| it.min(at.0)));
             let (at, id) = (dated.or(Some(at.0)).filter(|at| at.0 > 0), id.map(String::from));
-            let escrow = names.entry(escrow).or_insert_with(|| self.escrow_name(escrow)).clone();
-            let tie = (connection > 0)
-                .then(|| &*own_names.entry(connection).or_insert_with(|| self.connection_name(connection)));
+            let escrow = names.entry(escrow).or_insert_with(|| self.connections.escrow_name(escrow)).clone();
+            let tie = (connection > 0).then(|| {
+                &*own_names.entry(connection).or_insert_with(|| self.connections.tie_of(connection))
+            });
             let own =
                 tie.map(|(_, ledger)| Side { ledger: named.unwrap_or_else(|| ledger.clone()), account });
             let escrow_address = tie.map(|(address, _)| address.clone());

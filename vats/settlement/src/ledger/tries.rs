@@ -4,9 +4,11 @@ use std::cell::LazyCell;
 
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::ledger::Record;
 
 use super::{
     Change, Connection, ConnectionNo, Ledger, Terms, account::overflow, keys::Key, mandate::Sums, room::Fit,
+    screening::Unscreened,
 };
 use crate::{
     Accounts, Cause, Decision, MAX_NAME_BYTES,
@@ -94,9 +96,48 @@ pub(super) fn check_size(share: &Share) -> Result<()> {
     Ok(())
 }
 
+/// What it has of each try.
+#[section]
+#[derive(Default)]
+pub(super) struct Tries {
+    #[map(name = "held")]
+    pub held: Map<TryName, Bytes>,
+    #[map(name = "ended")]
+    pub ended: Map<TryName, Bytes>,
+    /// The rows that it had as a deal's witness, without their terms, once those are pruned.
+    #[map(name = "deal_facts")]
+    pub deal_facts: Map<TryName, Bytes>,
+    /// The latest try of each connection whose end has been deleted.
+    #[map(name = "forgotten")]
+    pub forgotten: Map<ConnectionNo, u64>,
+    #[map(name = "unscreened")]
+    pub unscreened: Map<TryName, Unscreened>,
+    /// What each [offer](super::offers) holds, by account and try.
+    #[map(name = "offers")]
+    pub offers: Map<(u64, TryName), i64>,
+    /// The hold that had a deal's key when a book put the deal back.
+    #[map(name = "rivals")]
+    pub rivals: Map<TryName, TryName>,
+}
+
+impl Tries {
+    pub fn hold(&self, name: TryName) -> Held {
+        unpack(&self.held.get(&name).expect("the ledger holds it"))
+    }
+
+    /// For a try that it does not hold.
+    pub fn ended_record(&self, name: TryName) -> Record {
+        match self.ended.get(&name).map(|row| unpack(&row)) {
+            Some(Ended { tag: Some(_), end, .. }) => Record::Ended(end),
+            Some(Ended { tag: None, .. }) => Record::Declined,
+            None => Record::Nothing,
+        }
+    }
+}
+
 impl Ledger {
     pub(super) fn begin_session(&self, connection: Connection) -> Session {
-        let sums = connection.mandate.as_ref().map(|(name, _)| self.sums(name)).unwrap_or_default();
+        let sums = connection.mandate.as_ref().map(|(name, _)| self.mandates.sums(name)).unwrap_or_default();
         Session { connection, terms: None, sums, lacks_an_account: false, dated: None }
     }
 
@@ -104,7 +145,7 @@ impl Ledger {
         assert!(!session.lacks_an_account, "accounts are never closed");
         self.read_clocks();
         if let Some(name) = session.mandate() {
-            self.positions.insert(name, &session.sums);
+            self.mandates.positions.insert(name, &session.sums);
         }
     }
 
@@ -132,7 +173,7 @@ impl Ledger {
                             earlier: Vec::new(),
                         });
                         let earlier = (self.counts.ended == ended)
-                            .then(|| self.ended.get(&(session.connection.number, number)));
+                            .then(|| self.tries.ended.get(&(session.connection.number, number)));
                         times.earlier.extend(earlier.flatten().map(|row| (place, tell(first_ended(&row)))));
                     }
                     done
@@ -151,7 +192,7 @@ impl Ledger {
 
     pub(super) fn read_terms(&self, session: &mut Session) {
         if let (None, Some((name, generation))) = (&session.terms, &session.connection.mandate) {
-            session.terms = Some(self.terms_in_force(name, Some(*generation)));
+            session.terms = Some(self.mandates.terms_in_force(name, Some(*generation)));
         }
     }
 
@@ -185,7 +226,7 @@ impl Ledger {
                 });
             }
             let reserved = self.accounts.update(&account, |funds| {
-                funds.check_controls(account, amount, moves, &self.counted_at)?;
+                funds.check_controls(account, amount, moves, &self.days.counted_at)?;
                 let Some((room, others)) = funds.room(amount) else {
                     return funds.reserve(account, amount).map(|()| true);
                 };
@@ -217,7 +258,7 @@ impl Ledger {
     pub(super) fn end_funds(&mut self, account: u64, amount: i64, decision: Decision) -> i64 {
         self.accounts
             .update(&account, |funds| {
-                funds.end_and_count(account, amount, decision, true, &mut self.counted_at)
+                funds.end_and_count(account, amount, decision, true, &mut self.days.counted_at)
             })
             .expect("accounts are never closed")
     }
@@ -239,15 +280,15 @@ impl Ledger {
         }
         let first = self.counts.reserved + 1;
         self.counts.reserved += share.moves.len() as u64;
-        let group = timeout_ms.map(|ms| self.expect_end(first, ms));
+        let group = timeout_ms.map(|ms| self.alarms.expect_end(first, ms));
         let mandate = session.mandate().map(str::to_owned);
-        self.held.insert(&name, &pack(&Held { share, since: now(), first, group, mandate }));
+        self.tries.held.insert(&name, &pack(&Held { share, since: now(), first, group, mandate }));
     }
 
     /// For a share that holds no money, and whose keys no other try has.
     pub(super) fn keep_refund(&mut self, name: TryName, share: Share, tag: Option<[u8; 8]>) {
         share.debits().for_each(|it| self.take_key(&share.id, it.account, Key::Refunded, false));
-        self.ended.insert(&name, &pack(&Ended { share, end: End::Refunded, tag, at: now() }));
+        self.tries.ended.insert(&name, &pack(&Ended { share, end: End::Refunded, tag, at: now() }));
     }
 
     /// For a `row` that has been taken from `held`.
@@ -268,15 +309,15 @@ impl Ledger {
         append(&mut row, &(end, Some(tag), now()));
         let dated = session.dated.or_else(|| self.feed.is_set_back().then(|| self.date()));
         dated.inspect(|dated| append_date(&mut row, dated));
-        self.ended.insert(&name, &row);
+        self.tries.ended.insert(&name, &row);
     }
 
     /// For a hold on which the ledger has yet to vote.
     pub(super) fn decline_hold(&mut self, session: &mut Session, number: u64, held: Held) {
         let (name, end) = ((session.connection.number, number), End::Refunded);
-        self.held.remove(&name);
+        self.tries.held.remove(&name);
         self.end_held(session, number, &held, end);
-        self.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: None, at: now() }));
+        self.tries.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: None, at: now() }));
     }
 
     pub(super) fn end_held(
@@ -289,13 +330,13 @@ impl Ledger {
         let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
         self.forget_offer((session.connection.number, number), share);
         if self.has_rare_rows {
-            self.unscreened.remove(&(session.connection.number, number));
+            self.tries.unscreened.remove(&(session.connection.number, number));
         }
         for &Move { leg, account, amount } in &share.moves {
             let booked = session.dated.filter(|_| end == End::Committed && amount < 0);
             let counts = booked.is_none_or(|dated| self.recount(account, amount.unsigned_abs(), dated));
             let Some(balance) = self.accounts.update(&account, |funds| {
-                funds.end_and_count(account, amount, decision, counts, &mut self.counted_at)
+                funds.end_and_count(account, amount, decision, counts, &mut self.days.counted_at)
             }) else {
                 session.lacks_an_account = true;
                 continue;
@@ -303,7 +344,7 @@ impl Ledger {
             match mandate.as_deref() {
                 None => {}
                 own if own == session.mandate() => session.sums.end(amount, decision),
-                Some(former) => _ = self.positions.update(former, |sums| sums.end(amount, decision)),
+                Some(former) => _ = self.mandates.positions.update(former, |sums| sums.end(amount, decision)),
             }
             match (end, amount) {
                 (End::Committed, _) => {
@@ -332,7 +373,7 @@ impl Ledger {
             }
         }
         self.counts.ended += share.moves.len() as u64;
-        self.leave_group(*group);
+        self.alarms.leave_group(*group);
     }
 
     /// Fails unless the owner has applied just these `terms` here, as part of so many legs. It shows nothing else, and
@@ -368,9 +409,9 @@ impl Ledger {
 
     /// The terms under each name that a connection's escrow has for this ledger.
     fn scopes_of_escrow(&self, own: &Connection) -> Vec<Terms> {
-        let all = self.connections_of(&self.connection_name(own.number).0).into_iter().map(|(_, it)| it);
+        let all = self.connections.of(&self.connections.tie_of(own.number).0).into_iter().map(|(_, it)| it);
         let scope = |it: Connection| match it.mandate {
-            Some((name, generation)) => self.terms_in_force(&name, Some(generation)).ok(),
+            Some((name, generation)) => self.mandates.terms_in_force(&name, Some(generation)).ok(),
             None => Some(Terms { debit: Accounts::all(), credit: None, limit: u64::MAX }),
         };
         all.filter(|it| it.number > 0 && it.identity == own.identity).filter_map(scope).collect()
@@ -383,10 +424,10 @@ impl Ledger {
         id: &Id,
         leg_count: u32,
     ) -> Result<Vec<(u64, i64)>, Reason> {
-        let (mut paid, all) = (Vec::new(), self.connections.iter_from(&(address.to_owned(), String::new())));
-        for (_, connection) in all.take_while(|((its, _), _)| its == address) {
+        let mut paid = Vec::new();
+        for (_, connection) in self.connections.of(address) {
             let name = (connection.number, number);
-            match self.ended.get(&name).map(|row| unpack::<Ended>(&row)) {
+            match self.tries.ended.get(&name).map(|row| unpack::<Ended>(&row)) {
                 Some(Ended { share, end: End::Committed, .. })
                     if share.id == *id && share.leg_count == leg_count =>
                 {
@@ -394,10 +435,15 @@ impl Ledger {
                 }
                 Some(Ended { share, .. }) if share.id == *id => return Err(other_legs()),
                 Some(_) => {}
-                None if self.held.get(&name).is_some_and(|row| unpack::<Held>(&row).share.id == *id) => {
+                None if self
+                    .tries
+                    .held
+                    .get(&name)
+                    .is_some_and(|row| unpack::<Held>(&row).share.id == *id) =>
+                {
                     return Err(still_held());
                 }
-                None if self.forgotten.get(&name.0) >= Some(number) => return Err(pruned()),
+                None if self.tries.forgotten.get(&name.0) >= Some(number) => return Err(pruned()),
                 None => {}
             }
         }

@@ -93,7 +93,7 @@ impl Ledger {
             Act::Accept(terms) => {
                 self.accept(terms.map(|(limit, credit)| crate::Acceptance { limit, credit }).as_ref())
             }
-            Act::Accepted(name, is_accepted) => self.accepted.insert(&name, &is_accepted),
+            Act::Accepted(name, is_accepted) => self.mandates.accepted.insert(&name, &is_accepted),
             Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
             Act::Control(account, control) => {
@@ -103,7 +103,7 @@ impl Ledger {
                 );
                 self.review_funds(&[Move { leg: 0, account, amount: 0 }]);
             }
-            Act::Memo(key, text, until) => self.set_memo(&key, &text, Time(until)),
+            Act::Memo(key, text, until) => self.hook.set_memo(&key, &text, Time(until)),
             Act::Screen(screening) => self.set_screening(screening.as_ref()),
             Act::Currency(currency) => {
                 let own = self.currency.get_or_insert_with(|| currency.clone());
@@ -118,7 +118,7 @@ impl Ledger {
                 self.party().update(|party| party.replay_upgraded(at, last))
             }
             Act::LateCurrency => self.note_late_currency(),
-            Act::KnowsCurrency(tie, after) => _ = self.note_currency_known(&tie, after),
+            Act::KnowsCurrency(tie, after) => _ = self.connections.note_currency_known(&tie, after),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
             Act::Open(first, count, balance, unlimited)
             | Act::OpenAt(first, count, balance, unlimited, _) => {
@@ -132,10 +132,12 @@ impl Ledger {
             }
             Act::Mandate(name, state) => {
                 self.restore_mandate(&name, state);
-                let ranges: usize = self.former_terms(&name).iter().map(Terms::ranges).sum();
+                let ranges: usize = self.mandates.former_terms(&name).iter().map(Terms::ranges).sum();
                 return Ok(1 + ranges / RANGES_PER_ROW);
             }
-            Act::Shift(id, name, amount) if !self.shifts.contains(&id) => self.shift_net(&id, &name, amount),
+            Act::Shift(id, name, amount) if !self.mandates.shifts.contains(&id) => {
+                self.shift_net(&id, &name, amount)
+            }
             Act::Shift(..) => {}
             Act::Join(tie, joiner, last_try) => self.admit(&tie, joiner, last_try)?,
             Act::Suspect(tie) => self.suspect(&tie),
@@ -147,29 +149,26 @@ impl Ledger {
                 self.part_with(&party);
             }
             Act::ResolveEarlier(hold, decision, note) => _ = self.resolve_earlier(hold, decision, note),
-            Act::Await(account, id) => self.awaited_ids.insert(&(account, id), &()),
-            Act::EndAwait(account, id) => _ = self.awaited_ids.remove(&(account, id)),
+            Act::Await(account, id) => self.keys.awaited_ids.insert(&(account, id), &()),
+            Act::EndAwait(account, id) => _ = self.keys.awaited_ids.remove(&(account, id)),
             Act::CountsFrom(account, at, cut) => self.date_first_control(account, at, cut),
-            Act::CountsAt(_, account, _) => self.doubt_days(account),
+            Act::CountsAt(_, account, _) => self.days.doubt(account),
             Act::Resolve(name, decision, note) => self.end_orphan(name, decision, &note),
         }
         Ok(1)
     }
 
-    /// Terms that a mandate has had since the backup, within which a book may have tries.
-    pub(in crate::ledger) fn former_terms(&self, mandate: &str) -> Vec<Terms> {
-        self.former_terms.get(mandate).unwrap_or_default()
-    }
-
     pub(in crate::ledger) fn keep_former_terms(&mut self, mandate: &str, more: Vec<Terms>) {
         if !more.is_empty() && !self.is_whole() {
-            let widest = [self.former_terms(mandate), more].concat().into_iter().reduce(Terms::union);
-            self.former_terms.insert(mandate, &Vec::from_iter(widest));
+            let widest =
+                [self.mandates.former_terms(mandate), more].concat().into_iter().reduce(Terms::union);
+            self.mandates.former_terms.insert(mandate, &Vec::from_iter(widest));
         }
     }
 
     pub(in crate::ledger) fn note_orphans(&self, connection: ConnectionNo) {
-        if self.orphaned.contains(&connection) && self.holds_of(connection, 0).next().is_some() {
+        if self.recovery.orphaned.contains(&connection) && self.tries.holds_of(connection, 0).next().is_some()
+        {
             ORPHANED.raise(connection)
         } else {
             ORPHANED.clear(connection)
@@ -179,15 +178,18 @@ impl Ledger {
     /// Ends a try of an escrow that is gone for good, with all its holds here, if this hold is of one.
     pub(in crate::ledger) fn resolve_orphan(&mut self, hold: u64, decision: Decision, note: &str) {
         let has_it = |Held { first, share, .. }| (first..first + share.moves.len() as u64).contains(&hold);
-        let find = |(connection, _)| self.holds_of(connection, 0).find(|(_, row)| has_it(unpack(row)));
-        if let Some((name, _)) = self.orphaned.iter().find_map(find) {
+        let find = |(connection, _)| self.tries.holds_of(connection, 0).find(|(_, row)| has_it(unpack(row)));
+        if let Some((name, _)) = self.recovery.orphaned.iter().find_map(find) {
             self.end_orphan(name, decision, note);
             self.log(&Act::Resolve(name, decision, note.to_owned()));
         }
     }
 
     fn end_orphan(&mut self, name: TryName, decision: Decision, note: &str) {
-        let (Some(row), Some(escrow)) = (self.held.get(&name), self.orphaned.get(&name.0)) else { return };
+        let (Some(row), Some(escrow)) = (self.tries.held.get(&name), self.recovery.orphaned.get(&name.0))
+        else {
+            return;
+        };
         let Held { share, first, .. } = unpack(&row);
         for (hold, &Move { leg, account, amount }) in (first..).zip(&share.moves) {
             let (id, note) = (share.id.to_string(), note.to_owned());

@@ -31,7 +31,7 @@ impl LedgerAgent {
     /// Whether it has pruned a try after this one.
     pub fn has_pruned(&self, name: String, after: u64) -> Result<bool> {
         self.serve(name, None, |ledger, _, connection| {
-            Ok(ledger.forgotten.get(&connection.number) > Some(after))
+            Ok(ledger.tries.forgotten.get(&connection.number) > Some(after))
         })
     }
 
@@ -39,7 +39,10 @@ impl LedgerAgent {
     pub fn id_state(&self, name: String, account: u64, id: String) -> Result<Option<IdState>> {
         self.serve(name, None, |ledger, _, connection| {
             let may_debit = connection.mandate.is_none_or(|(name, generation)| {
-                ledger.terms_in_force(&name, Some(generation)).is_ok_and(|it| it.debit.contains(account))
+                ledger
+                    .mandates
+                    .terms_in_force(&name, Some(generation))
+                    .is_ok_and(|it| it.debit.contains(account))
             });
             may_debit.then(|| ledger.state_of_id(account, &id)).transpose()
         })
@@ -79,7 +82,7 @@ impl LedgerAgent {
         self.serve(name, Some(epoch), |ledger, tie, connection| {
             let after = after.unwrap_or(connection.reported);
             let (reported, page) = ledger.report_after(connection.number, after)?;
-            ledger.connections.insert(tie, &Connection { reported, ..connection });
+            ledger.connections.keep(tie, &Connection { reported, ..connection });
             Ok((after, page))
         })
     }
@@ -88,7 +91,7 @@ impl LedgerAgent {
     pub fn holds(&self, name: String, epoch: u64, after: u64) -> Result<Vec<u64>> {
         self.serve(name, Some(epoch), |ledger, _, connection| {
             ledger.check_takes_books()?;
-            Ok(ledger.page_of_holds(connection.number, after))
+            Ok(ledger.tries.page_of_holds(connection.number, after))
         })
     }
 
@@ -147,13 +150,13 @@ impl LedgerAgent {
             this.wake_at_group_end();
             tail!(Self::consult(this, turn));
         }
-        if let Some(connection) = ledger.read(|ledger| Some(ledger.unsought.iter().next()?.0)) {
-            ledger.update(|ledger| _ = ledger.unsought.remove(&connection));
+        if let Some(connection) = ledger.read(|ledger| Some(ledger.recovery.unsought.iter().next()?.0)) {
+            ledger.update(|ledger| _ = ledger.recovery.unsought.remove(&connection));
             this.wake_at_group_end();
             tail!(Self::seek(this, connection, 0));
         }
-        let Some(tie) = ledger.read(|ledger| Some(ledger.unasked.iter().next()?.0)) else { return };
-        ledger.update(|ledger| _ = ledger.unasked.remove(&tie));
+        let Some(tie) = ledger.read(|ledger| Some(ledger.recovery.unasked.iter().next()?.0)) else { return };
+        ledger.update(|ledger| _ = ledger.recovery.unasked.remove(&tie));
         this.wake_at_group_end();
         tail!(Self::ask(this, tie, incarnation(), 0))
     }
@@ -204,13 +207,13 @@ impl Ledger {
             "consult" => this.read(party::consult_anew),
             "ask" => {
                 let tie: Tie = call.args.take("tie")?;
-                this.update(|ledger| ledger.unasked.insert(&tie, &()));
+                this.update(|ledger| ledger.recovery.unasked.insert(&tie, &()));
                 this.read(Self::wake);
             }
             "seek" => {
                 let connection = call.args.take("connection")?;
                 this.update(|ledger| {
-                    ledger.watched.remove(&connection);
+                    ledger.recovery.watched.remove(&connection);
                     ledger.watch_escrow(connection);
                 });
             }
@@ -223,9 +226,11 @@ impl Ledger {
     /// Asks once more for each book that it lacks.
     pub(in crate::ledger) fn ask_again(&mut self) {
         if self.is_sure() && !self.is_whole() {
-            let waiting =
-                self.connections.iter().filter(|(_, it)| matches!(it.lack, Lack::Book | Lack::Absentees));
-            Vec::from_iter(waiting).iter().for_each(|(tie, _)| self.unasked.insert(tie, &()));
+            let waiting = self
+                .connections
+                .after(None)
+                .filter(|(_, it)| matches!(it.lack, Lack::Book | Lack::Absentees));
+            Vec::from_iter(waiting).iter().for_each(|(tie, _)| self.recovery.unasked.insert(tie, &()));
         }
     }
 
@@ -234,7 +239,7 @@ impl Ledger {
             return Ok(());
         };
         ensure!(
-            self.last_try(connection.number) == 0,
+            self.tries.last_try(connection.number) == 0,
             "it has forgotten this ledger; have it `connect` again"
         );
         self.close_book(tie, Connection { gap: Some(0), ..connection }, &[])
@@ -243,12 +248,12 @@ impl Ledger {
     fn greeted(&mut self, tie: &Tie, mut connection: Connection, epoch: u64) -> Result<Greeting> {
         ensure!(epoch >= connection.floor, "it knows of a later restore, which has replaced this escrow");
         if connection.lack == Lack::Book {
-            connection.gap.get_or_insert_with(|| self.last_try(connection.number));
+            connection.gap.get_or_insert_with(|| self.tries.last_try(connection.number));
         }
         let gap = connection.gap;
-        let earlier_since = self.earlier_since_at(gap);
-        let lacks_earlier = earlier_since != Time::NEVER || self.holds.iter().next().is_some();
-        self.connections.insert(tie, &Connection { epoch, ..connection });
+        let earlier_since = self.earlier.since_at(gap);
+        let lacks_earlier = earlier_since != Time::NEVER || self.earlier.holds.iter().next().is_some();
+        self.connections.keep(tie, &Connection { epoch, ..connection });
         Ok(self.party().read(|party| Greeting {
             epoch: party.epoch(),
             gap,

@@ -6,7 +6,7 @@
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::{Entry, Record};
 
-use super::Lack;
+use super::{Lack, Restoration};
 use crate::{
     ledger::{
         Connection, Ledger, Terms, TryName,
@@ -33,6 +33,27 @@ fn allows(scope: Option<&[Terms]>, &Move { account, amount, .. }: &Move) -> bool
     scope.is_none_or(|all| all.iter().any(|terms| terms.check_leg("", account, amount).is_ok()))
 }
 
+impl Restoration {
+    /// Such money may have been made up, so the ledger does not open on it.
+    pub fn is_over_a_limit(&self) -> bool {
+        self.conflicts
+            .iter_from(&OVER_LIMIT.to_owned())
+            .next()
+            .is_some_and(|(it, ())| it.starts_with(OVER_LIMIT))
+    }
+
+    pub fn list_conflict(&mut self, conflict: &str) {
+        self.conflicts.insert(conflict, &());
+        CONFLICT.raise(conflict);
+    }
+
+    pub fn dismiss_conflict(&mut self, conflict: &str) {
+        if self.conflicts.remove(conflict).is_some() {
+            CONFLICT.clear(conflict);
+        }
+    }
+}
+
 impl Ledger {
     pub(super) fn take_page(
         &mut self,
@@ -43,14 +64,14 @@ impl Ledger {
         let gap = connection.gap.ok_or("it has asked for no book")?;
         self.check_takes_books()?;
         let mut runs = Vec::<(_, Vec<Booked>)>::new();
-        let has_switched = self.mandate_of(&connection, 0).is_some();
+        let has_switched = self.connections.mandate_of(&connection, 0).is_some();
         let (entries, dates) = read_book(page)?;
         for entry in entries {
             let number = match entry {
                 Booked::End { number, .. } | Booked::Try { number, .. } | Booked::Keys(number, _) => number,
                 Booked::Earlier { .. } | Booked::Listed(..) => 0,
             };
-            let former = has_switched.then(|| self.mandate_of(&connection, number)).flatten();
+            let former = has_switched.then(|| self.connections.mandate_of(&connection, number)).flatten();
             match runs.last_mut().filter(|(its, _)| *its == former) {
                 Some((_, run)) => run.push(entry),
                 None => runs.push((former, vec![entry])),
@@ -65,12 +86,6 @@ impl Ledger {
         Ok(None)
     }
 
-    /// The mandate that the connection had at a try, if it has had another since.
-    fn mandate_of(&self, connection: &Connection, number: u64) -> Option<Option<(String, u32)>> {
-        let next = self.former_mandates.iter_from(&(connection.number, number)).next();
-        next.filter(|(name, _)| name.0 == connection.number).map(|(_, mandate)| mandate)
-    }
-
     /// For entries that were made under one mandate.
     fn take_run(
         &mut self,
@@ -81,8 +96,8 @@ impl Ledger {
         dates: &Dates,
     ) -> Result<Option<String>> {
         let scope = connection.mandate.as_ref().map(|(name, generation)| {
-            let present = self.terms_in_force(name, Some(*generation));
-            Vec::from_iter(present.into_iter().chain(self.former_terms(name)))
+            let present = self.mandates.terms_in_force(name, Some(*generation));
+            Vec::from_iter(present.into_iter().chain(self.mandates.former_terms(name)))
         });
         let (mut session, mut fetched, mut lack) = (self.begin_session(connection), 0, None);
         let before = session.sums;
@@ -128,13 +143,15 @@ impl Ledger {
             Booked::End { number, end, .. } => (number, Entry::End(end)),
             Booked::Try { number, end, .. } => {
                 let in_gap = number > gap;
-                let is_pruned = !in_gap && number <= self.forgotten.get(&connection.number).unwrap_or(0);
+                let is_pruned =
+                    !in_gap && number <= self.tries.forgotten.get(&connection.number).unwrap_or(0);
                 (number, Entry::Try { end: end.map(|(end, _)| end), in_gap, is_pruned })
             }
             Booked::Keys(..) | Booked::Earlier { .. } | Booked::Listed(..) => return true,
         };
         let name = (connection.number, number);
-        let record = if self.held.contains(&name) { Record::Held } else { self.ended_record(name) };
+        let record =
+            if self.tries.held.contains(&name) { Record::Held } else { self.tries.ended_record(name) };
         record.take_entry(entry).is_some()
     }
 
@@ -168,7 +185,7 @@ impl Ledger {
         let name = |number: u64| (session.connection.number, number);
         let (number, share, timeout_ms, end) = match entry {
             Booked::End { number, end, tag } | Booked::Try { number, end: Some((end, tag)), .. }
-                if let Some(row) = self.held.get(&name(number)) =>
+                if let Some(row) = self.tries.held.get(&name(number)) =>
             {
                 let Held { share, .. } = unpack(&row);
                 if end == End::Committed {
@@ -199,8 +216,8 @@ impl Ledger {
             for (account, key) in before.into_iter().filter(|_| timeout_ms.is_none()) {
                 match key {
                     Some(Key::Refunded) => self.refund_once_free(&id, account),
-                    Some(Key::Try(other)) if !self.are_one_try(other, name) => {
-                        self.rivals.insert(&name, &other)
+                    Some(Key::Try(other)) if !self.connections.are_one_try(other, name) => {
+                        self.tries.rivals.insert(&name, &other)
                     }
                     _ => {}
                 }
@@ -231,7 +248,7 @@ impl Ledger {
         }
         let mut row = pack(&Ended { share: held.share, end, tag: Some(tag), at: held.since });
         session.dated.inspect(|dated| append_date(&mut row, dated));
-        self.ended.insert(&name, &row);
+        self.tries.ended.insert(&name, &row);
         Ok(true)
     }
 
@@ -250,16 +267,16 @@ impl Ledger {
         for &Move { account, .. } in share.debits() {
             let key = self.key_of(&share.id, account);
             let earlier = match key {
-                Some(Key::Try(other)) if self.are_one_try(other, name) => None,
-                Some(Key::Try(other)) if other != name && !self.held.contains(&other) => Some("paid"),
-                Some(Key::Hold(_, hold)) if !self.holds.contains(&hold) => Some("paid"),
+                Some(Key::Try(other)) if self.connections.are_one_try(other, name) => None,
+                Some(Key::Try(other)) if other != name && !self.tries.held.contains(&other) => Some("paid"),
+                Some(Key::Hold(_, hold)) if !self.earlier.holds.contains(&hold) => Some("paid"),
                 Some(Key::Refunded) if self.is_open() => Some("refunded"),
                 _ => None,
             };
             self.take_key(&share.id, account, Key::Try(name), is_deal);
             if let Some(earlier) = earlier {
                 let id = &share.id;
-                self.list_conflict(&format!(
+                self.recovery.list_conflict(&format!(
                     "account {account} pays `{id}`, which was also {earlier} by another try"
                 ));
                 paid.extend(key.filter(|key| *key != Key::Refunded).map(|key| (account, key)));
@@ -271,27 +288,19 @@ impl Ledger {
     /// A book may take a position past its limit on the way, if several escrows share the mandate.
     fn review_limit(&mut self, mandate: &str, scope: &[Terms], before: Sums) {
         let limit = scope.iter().map(|terms| terms.limit).max().unwrap_or(0);
-        let (conflict, reach) = (format!("{OVER_LIMIT} of `{mandate}`"), self.sums(mandate).reach());
-        let (down, up) = self.leeway.get(mandate).unwrap_or_default();
+        let (conflict, reach) = (format!("{OVER_LIMIT} of `{mandate}`"), self.mandates.sums(mandate).reach());
+        let (down, up) = self.mandates.leeway.get(mandate).unwrap_or_default();
         let sides = [(down, -1), (up, 1)]
-            .map(|(leeway, sign)| self.sums(mandate).room(limit.saturating_add(leeway), sign));
+            .map(|(leeway, sign)| self.mandates.sums(mandate).room(limit.saturating_add(leeway), sign));
         if sides.iter().all(|(room, held)| held <= room) {
-            self.dismiss_conflict(&conflict);
+            self.recovery.dismiss_conflict(&conflict);
         } else if reach > before.reach() {
-            self.list_conflict(&conflict);
+            self.recovery.list_conflict(&conflict);
         }
     }
 
-    /// Such money may have been made up, so the ledger does not open on it.
-    pub(super) fn is_over_a_limit(&self) -> bool {
-        self.conflicts
-            .iter_from(&OVER_LIMIT.to_owned())
-            .next()
-            .is_some_and(|(it, ())| it.starts_with(OVER_LIMIT))
-    }
-
     pub(in crate::ledger) fn review_funds(&mut self, moves: &[Move]) {
-        let has_conflicts = self.conflicts.iter().next().is_some();
+        let has_conflicts = self.recovery.conflicts.iter().next().is_some();
         for Move { account, .. } in moves {
             let Some(funds) = self.accounts.get(account) else { continue };
             for (is_so, what) in
@@ -299,22 +308,11 @@ impl Ledger {
             {
                 let conflict = || format!("account {account} is {what}");
                 if is_so {
-                    self.list_conflict(&conflict());
+                    self.recovery.list_conflict(&conflict());
                 } else if has_conflicts {
-                    self.dismiss_conflict(&conflict());
+                    self.recovery.dismiss_conflict(&conflict());
                 }
             }
-        }
-    }
-
-    pub(super) fn list_conflict(&mut self, conflict: &str) {
-        self.conflicts.insert(conflict, &());
-        CONFLICT.raise(conflict);
-    }
-
-    pub(in crate::ledger) fn dismiss_conflict(&mut self, conflict: &str) {
-        if self.conflicts.remove(conflict).is_some() {
-            CONFLICT.clear(conflict);
         }
     }
 
@@ -328,18 +326,18 @@ impl Ledger {
         self.check_takes_books()?;
         if absentees.is_empty() {
             self.connections
-                .insert(tie, &Connection { lack: Lack::Nothing, gap: None, floor: 0, ..connection });
-            self.partial.remove(tie);
+                .keep(tie, &Connection { lack: Lack::Nothing, gap: None, floor: 0, ..connection });
+            self.recovery.partial.remove(tie);
             self.party().update(|party| party.end_wait(tie));
         } else {
             let excused = self.party().read(|party| party.excused());
             ensure!(absentees.iter().all(|it| excused.contains(it)), "it does not open without those");
             if connection.lack == Lack::Book {
-                self.unasked.insert(tie, &());
+                self.recovery.unasked.insert(tie, &());
                 self.wake();
             }
-            self.partial.insert(tie, &connection.escrow);
-            self.connections.insert(tie, &Connection { lack: Lack::Absentees, ..connection });
+            self.recovery.partial.insert(tie, &connection.escrow);
+            self.connections.keep(tie, &Connection { lack: Lack::Absentees, ..connection });
             self.party()
                 .update(|party| party.wait(tie, "its book lacks an absent ledger's settlements", true));
         }

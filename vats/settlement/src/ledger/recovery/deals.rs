@@ -8,30 +8,21 @@ use vatkeep_settlement_core::ledger::Standing;
 use super::LedgerAgent;
 use crate::{
     escrow::{EscrowAgent, EscrowAgentCalls},
-    ledger::{
-        ConnectionNo, Ledger, TryName,
-        keys::Key,
-        overdue::OVERDUE,
-        tries::{Ended, Held},
-    },
+    ledger::{ConnectionNo, Ledger, TryName, keys::Key, overdue::OVERDUE, tries::Ended},
     packing::unpack,
     party::{GRANT, Role},
     wire::{End, Move},
 };
 
 impl Ledger {
-    pub(in crate::ledger) fn hold_named(&self, name: TryName) -> Held {
-        unpack(&self.held.get(&name).expect("the ledger holds it"))
-    }
-
     pub(super) fn has_lost_key(&self, name: TryName) -> bool {
-        let share = self.hold_named(name).share;
-        let is_own = |it: &Move| matches!(self.key_of(&share.id, it.account), Some(Key::Try(holder)) if holder == name || self.are_one_try(holder, name));
+        let share = self.tries.hold(name).share;
+        let is_own = |it: &Move| matches!(self.key_of(&share.id, it.account), Some(Key::Try(holder)) if holder == name || self.connections.are_one_try(holder, name));
         let stands = |rival: TryName| {
-            self.held.contains(&rival)
-                || self.ended.get(&rival).is_some_and(|row| unpack::<Ended>(&row).end != End::Dropped)
+            self.tries.held.contains(&rival)
+                || self.tries.ended.get(&rival).is_some_and(|row| unpack::<Ended>(&row).end != End::Dropped)
         };
-        !share.debits().all(is_own) || self.rivals.get(&name).is_some_and(stands)
+        !share.debits().all(is_own) || self.tries.rivals.get(&name).is_some_and(stands)
     }
 
     /// No single loss leaves an account overdrawn. After several, the ledger cannot tell which of its holds had been freed, so
@@ -44,7 +35,7 @@ impl Ledger {
         if self.has_lost_key(name) {
             return Standing::KeyTaken;
         }
-        let held = self.hold_named(name);
+        let held = self.tries.hold(name);
         let was_freed = |it: &Move| {
             let own: i64 =
                 held.share.debits().filter(|other| other.account == it.account).map(|it| -it.amount).sum();
@@ -58,20 +49,20 @@ impl Ledger {
     }
 
     pub(in crate::ledger) fn watch_escrow(&mut self, connection: ConnectionNo) {
-        if !self.watched.contains(&connection) {
-            self.watched.insert(&connection, &());
-            self.unsought.insert(&connection, &());
+        if !self.recovery.watched.contains(&connection) {
+            self.recovery.watched.insert(&connection, &());
+            self.recovery.unsought.insert(&connection, &());
             self.wake();
         }
     }
 
     /// Returns whether the object was an escrow's.
     pub(super) fn seek_again(&mut self, broken: Ref) -> bool {
-        let all = self.witnesses.iter_from(&(broken, 0)).map(|(key, ())| key);
+        let all = self.recovery.witnesses.iter_from(&(broken, 0)).map(|(key, ())| key);
         let keys = Vec::from_iter(all.take_while(|key| key.0 == broken));
         for key in &keys {
-            self.witnesses.remove(key);
-            self.watched.remove(&key.1);
+            self.recovery.witnesses.remove(key);
+            self.recovery.watched.remove(&key.1);
             self.watch_escrow(key.1);
         }
         !keys.is_empty()
@@ -80,16 +71,16 @@ impl Ledger {
 
 /// Asks a connection's escrow for an object to watch. Returns whether to ask again.
 pub(super) async fn seek(agent: Ref<LedgerAgent>, ledger: Ref<Ledger>, connection: ConnectionNo) -> bool {
-    let tie = ledger.read(|ledger| ledger.connection_name(connection));
+    let tie = ledger.read(|ledger| ledger.connections.tie_of(connection));
     let identity = ledger.read(|ledger| ledger.connections.get(&tie).map_or(0, |it| it.identity));
     let answer = granted::<EscrowAgent>(&tie.0, GRANT).witness(identity).await;
     ledger.update(|ledger| {
-        let has_holds =
-            ledger.holds_of(connection, 0).next().is_some() && !ledger.orphaned.contains(&connection);
+        let has_holds = ledger.tries.holds_of(connection, 0).next().is_some()
+            && !ledger.recovery.orphaned.contains(&connection);
         let subject = format!("the holds of {} as `{}`", tie.0, tie.1);
         match &answer {
             Ok(witness) => {
-                ledger.witnesses.insert(&(*witness, connection), &());
+                ledger.recovery.witnesses.insert(&(*witness, connection), &());
                 witness.watch(agent);
             }
             Err(error) if has_holds => {
@@ -98,7 +89,7 @@ pub(super) async fn seek(agent: Ref<LedgerAgent>, ledger: Ref<Ledger>, connectio
                 }
                 return true;
             }
-            Err(_) => _ = ledger.watched.remove(&connection),
+            Err(_) => _ = ledger.recovery.watched.remove(&connection),
         }
         OVERDUE.clear(subject);
         false

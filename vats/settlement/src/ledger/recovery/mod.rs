@@ -5,16 +5,15 @@ mod acts;
 mod agent;
 mod book;
 mod deals;
-mod earlier;
 mod report;
 
 use std::collections::BTreeSet;
 
 pub(crate) use acts::Act;
 pub use agent::{LedgerAgent, LedgerAgentCalls};
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{Entries, prelude::*};
 
-use super::{Connection, Ledger};
+use super::{Connection, ConnectionNo, EscrowNo, Ledger};
 use crate::{
     SLICE_ROWS,
     escrow::{EscrowAgent, EscrowAgentCalls},
@@ -47,6 +46,56 @@ pub(crate) enum Lack {
     Escrow,
 }
 
+/// What it still lacks since a restore, and what it watches for its escrows' losses.
+#[section]
+#[derive(Default)]
+#[serde(transparent)]
+pub(super) struct Restoration {
+    /// The history in which it is closed, but knows which connections lack a book.
+    listens_in: u64,
+    /// The connections whose book has yet to be asked for, and those that have had it without some ledgers' reports.
+    #[map(name = "unasked")]
+    unasked: Map<Tie, ()>,
+    #[map(name = "partial")]
+    partial: Map<Tie, EscrowNo>,
+    /// The connections whose escrow is gone for good.
+    #[map(name = "orphaned")]
+    orphaned: Map<ConnectionNo, EscrowNo>,
+    /// The connections that have had a deal, those whose escrow has yet to be asked for an object to watch, and those objects.
+    #[map(name = "watched")]
+    watched: Map<ConnectionNo, ()>,
+    #[map(name = "unsought")]
+    unsought: Map<ConnectionNo, ()>,
+    #[map(name = "witnesses")]
+    witnesses: Map<(Ref, ConnectionNo), ()>,
+    #[map(name = "conflicts")]
+    conflicts: Map<String, ()>,
+}
+
+impl Restoration {
+    pub fn is_idle(&self) -> bool {
+        self.listens_in == 0
+    }
+
+    /// Whether it is closed, but knows which connections lack a book.
+    pub fn is_listening(&self) -> bool {
+        self.listens_in == incarnation()
+    }
+
+    pub fn is_orphaned(&self, connection: ConnectionNo) -> bool {
+        self.orphaned.contains(&connection)
+    }
+
+    /// For a connection whose escrow has come back after all.
+    pub fn adopt(&mut self, connection: ConnectionNo) {
+        self.orphaned.remove(&connection);
+    }
+
+    pub fn conflicts_after(&self, conflict: Option<&String>) -> Entries<'_, String, ()> {
+        self.conflicts.iter_after(conflict)
+    }
+}
+
 impl Role for Ledger {
     type Act = Act;
 
@@ -71,31 +120,33 @@ impl Role for Ledger {
     }
 
     fn ties(&self, after: Option<&Tie>) -> Vec<(Tie, u64)> {
-        let living = self.connections.iter_after(after).filter(|(_, it)| it.lack != Lack::Escrow);
+        let living = self.connections.after(after).filter(|(_, it)| it.lack != Lack::Escrow);
         living.take(SLICE_ROWS).map(|(tie, it)| (tie, it.epoch.max(it.floor))).collect()
     }
 
     fn suspect(&mut self, tie: &Tie) {
         if !self.connections.contains(tie) {
-            self.connections.insert(tie, &Connection { lack: Lack::Mandate, ..Connection::default() });
+            self.connections.keep(tie, &Connection { lack: Lack::Mandate, ..Connection::default() });
             self.log(&Act::Suspect(tie.clone()));
         }
     }
 
     /// An escrow of version 0.5 has no address, and gives no book. Its holds are listed until one ends them.
     fn doubt_slice(&mut self, from: u64) -> Option<u64> {
-        let holds = Vec::from_iter(self.holds.iter_after(Some(&from)).take(SLICE_ROWS));
-        holds.iter().for_each(|(number, _)| _ = self.holds.update(number, |hold| hold.is_orphan = true));
+        let holds = Vec::from_iter(self.earlier.holds.iter_after(Some(&from)).take(SLICE_ROWS));
+        holds
+            .iter()
+            .for_each(|(number, _)| _ = self.earlier.holds.update(number, |hold| hold.is_orphan = true));
         if let Some((last, _)) = holds.last() {
             return Some(*last);
         }
         // An alias only stands for what the ledger may lack of version 0.5, or for an escrow that it may have forgotten.
-        let met = BTreeSet::from_iter(self.connections.iter().map(|(_, it)| it.escrow));
+        let met = BTreeSet::from_iter(self.connections.after(None).map(|(_, it)| it.escrow));
         let (is_complete, is_vouched_for) =
-            (self.earlier_since.get(&0) == Some(Time::NEVER), self.party().read(Party::is_vouched_for));
+            (self.earlier.since.get(&0) == Some(Time::NEVER), self.party().read(Party::is_vouched_for));
         let is_awaited = |escrow| !is_complete || !is_vouched_for && !met.contains(&escrow);
-        for ((escrow, alias), ()) in self.aliases.iter().filter(|(key, ())| is_awaited(key.0)) {
-            let tie = (self.escrow_name(escrow).unwrap_or_default(), alias);
+        for ((escrow, alias), ()) in self.earlier.aliases.iter().filter(|(key, ())| is_awaited(key.0)) {
+            let tie = (self.connections.escrow_name(escrow).unwrap_or_default(), alias);
             self.party().update(|party| party.wait_for(&tie, EARLIER));
         }
         None
@@ -103,12 +154,14 @@ impl Role for Ledger {
 
     fn ask_if_pruned(&self, tie: &Tie) -> Option<Promise<bool>> {
         let it = self.connections.get(tie).filter(|it| it.lack != Lack::Mandate)?;
-        let gap = it.gap.unwrap_or_else(|| self.last_try(it.number));
+        let gap = it.gap.unwrap_or_else(|| self.tries.last_try(it.number));
         Some(vatkeep_sdk::granted::<EscrowAgent>(&tie.0, party::GRANT).has_pruned(&tie.1, it.identity, gap))
     }
 
     fn ask_for_tries(&mut self, tie: &Tie, floor: u64) {
-        let Some(connection) = self.connections.get(tie).filter(|it| it.lack != Lack::Escrow) else { return };
+        let Some(connection) = self.connections.get(tie).filter(|it| it.lack != Lack::Escrow) else {
+            return;
+        };
         if connection.lack == Lack::Mandate {
             self.party().update(|party| party.wait_for(tie, STRANGER));
         } else {
@@ -120,21 +173,24 @@ impl Role for Ledger {
         self.review_gap();
         let (is_listening, is_held_up, excused) =
             self.party().read(|party| (party.is_listening(), party.is_held_up(), party.excused()));
-        let is_held_up = is_held_up || !self.is_open() && self.is_over_a_limit();
+        let is_held_up = is_held_up || !self.is_open() && self.recovery.is_over_a_limit();
         let is_confirming = !is_held_up && self.party().update(Party::begin_confirming);
         if is_confirming {
             self.wake();
         }
         let is_held_up = is_held_up || is_confirming;
-        self.listens_in = if is_listening && is_held_up { incarnation() } else { 0 };
+        self.recovery.listens_in = if is_listening && is_held_up { incarnation() } else { 0 };
         self.counts.open_in = if is_held_up { 0 } else { incarnation() };
         if self.is_whole() {
-            Vec::from_iter(self.leeway.iter()).iter().for_each(|(name, _)| _ = self.leeway.remove(name));
-            Vec::from_iter(self.former_terms.iter())
+            Vec::from_iter(self.mandates.leeway.iter())
                 .iter()
-                .for_each(|(name, _)| _ = self.former_terms.remove(name));
+                .for_each(|(name, _)| _ = self.mandates.leeway.remove(name));
+            Vec::from_iter(self.mandates.former_terms.iter())
+                .iter()
+                .for_each(|(name, _)| _ = self.mandates.former_terms.remove(name));
         }
-        let mut partial = self.partial.iter().filter(|(tie, _)| !excused.contains(&tie.0)).map(|(_, it)| it);
+        let mut partial =
+            self.recovery.partial.iter().filter(|(tie, _)| !excused.contains(&tie.0)).map(|(_, it)| it);
         self.only_debtor = partial.next().map(|first| if partial.all(|it| it == first) { first } else { 0 });
         if self.is_open() { CLOSED.raise_on_restore("ledger") } else { CLOSED.raise("ledger") }
     }
@@ -145,7 +201,7 @@ impl Role for Ledger {
 
     fn inherit(&mut self) {
         if !self.predates_keys() {
-            self.earlier_since.insert(&0, &Time(0));
+            self.earlier.since.insert(&0, &Time(0));
         }
     }
 }
@@ -166,7 +222,7 @@ impl Ledger {
 
     pub(super) fn show_recovery(&self) -> Recovery {
         let mut recovery = self.party().read(|party| party.recovery(self.is_open()));
-        if !recovery.open && recovery.waits_for.is_empty() && self.is_over_a_limit() {
+        if !recovery.open && recovery.waits_for.is_empty() && self.recovery.is_over_a_limit() {
             let why = "a book has passed a mandate's limit; see `conflicts`, and `dismiss` that".to_owned();
             recovery.waits_for.push(Awaited { party: "operator".to_owned(), name: None, why });
         }
@@ -203,14 +259,14 @@ impl Ledger {
     /// At the start, or at the first upgrade from a version that logged only a currency that came late.
     pub(super) fn open_log(&mut self, earlier_since: Time) {
         self.currency.as_ref().inspect(|it| self.log(&Act::Currency((*it).clone())));
-        self.earlier_since.insert(&0, &earlier_since);
+        self.earlier.since.insert(&0, &earlier_since);
         self.note_if_complete();
     }
 
     /// No escrow before version 0.6 can make a hold any more, so no later backup lacks one.
     pub(super) fn note_if_complete(&mut self) {
         if self.is_whole() {
-            self.earlier_since.insert(&0, &Time::NEVER);
+            self.earlier.since.insert(&0, &Time::NEVER);
         }
     }
 
@@ -229,10 +285,10 @@ impl Ledger {
     }
 
     pub(super) fn ask_for_book(&mut self, tie: &Tie, connection: Connection) {
-        self.connections.insert(tie, &Connection { lack: Lack::Book, ..connection });
-        self.partial.remove(tie);
+        self.connections.keep(tie, &Connection { lack: Lack::Book, ..connection });
+        self.recovery.partial.remove(tie);
         self.party().update(|party| party.wait_for(tie, SILENT));
-        self.unasked.insert(tie, &());
+        self.recovery.unasked.insert(tie, &());
         self.wake();
     }
 
@@ -261,35 +317,30 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn connections_of(&self, address: &str) -> Vec<(Tie, Connection)> {
-        let all = self.connections.iter_from(&(address.to_owned(), String::new()));
-        all.take_while(|((its, _), _)| its == address).collect()
-    }
-
     fn last_try_of(&self, address: &str) -> u64 {
-        self.connections_of(address).iter().map(|(_, it)| self.last_try(it.number)).max().unwrap_or(0)
+        self.connections.of(address).iter().map(|(_, it)| self.tries.last_try(it.number)).max().unwrap_or(0)
     }
 
     /// `party` is an address, or the name of an escrow of version 0.5. Returns whether the ledger knows it.
     fn part_with(&mut self, party: &str) -> bool {
-        let (connections, earlier) = (self.connections_of(party), self.escrow_numbers.get(party));
+        let (connections, earlier) = (self.connections.of(party), self.connections.escrow_number(party));
         let is_known = !connections.is_empty() || earlier.is_some();
         for (tie, connection) in connections {
-            self.orphaned.insert(&connection.number, &connection.escrow);
+            self.recovery.orphaned.insert(&connection.number, &connection.escrow);
             self.note_orphans(connection.number);
-            self.connections.insert(&tie, &Connection { lack: Lack::Escrow, ..connection });
-            self.partial.remove(&tie);
+            self.connections.keep(&tie, &Connection { lack: Lack::Escrow, ..connection });
+            self.recovery.partial.remove(&tie);
             self.party().update(|party| party.end_wait(&tie));
         }
         earlier.inspect(|&escrow| self.forget_aliases(escrow, |_| true));
         is_known
     }
 
-    pub(super) fn forget_aliases(&mut self, escrow: super::EscrowNo, is_over: impl Fn(&str) -> bool) {
-        let aliases = self.aliases.iter_from(&(escrow, String::new())).map(|(key, ())| key);
+    pub(super) fn forget_aliases(&mut self, escrow: EscrowNo, is_over: impl Fn(&str) -> bool) {
+        let aliases = self.earlier.aliases.iter_from(&(escrow, String::new())).map(|(key, ())| key);
         for key in Vec::from_iter(aliases.take_while(|key| key.0 == escrow).filter(|key| is_over(&key.1))) {
-            self.aliases.remove(&key);
-            let tie = (self.escrow_name(escrow).unwrap_or_default(), key.1);
+            self.earlier.aliases.remove(&key);
+            let tie = (self.connections.escrow_name(escrow).unwrap_or_default(), key.1);
             self.party().update(|party| party.end_wait(&tie));
         }
     }

@@ -120,12 +120,12 @@ impl Ledger {
     fn follow(&self, leg: u32, mark: Mark) -> Trace {
         let number = mark.unsigned_abs();
         let (earlier, terms, legs) = if mark < 0 {
-            let hold = self.holds.get(&number).expect("a hold's mark goes with it");
+            let hold = self.earlier.holds.get(&number).expect("a hold's mark goes with it");
             (Earlier::Held(number), Some((hold.account, hold.amount)), hold.legs)
         } else if let Some(change) = self.statement.get(&number) {
             (Earlier::Applied(number), Some((change.account, change.amount)), change.legs)
         } else {
-            let terms = self.unnamed_terms.get(&number);
+            let terms = self.earlier.unnamed_terms.get(&number);
             (if terms.is_some() { Earlier::Applied(number) } else { Earlier::Pruned(number) }, terms, None)
         };
         Trace { leg, earlier, terms, legs, is_as_sent: false, named: false }
@@ -138,14 +138,14 @@ impl Ledger {
 
     /// The places and marks of an ID's unnamed legs.
     fn unnamed_marks(&self, id: &Id) -> Marks {
-        if !self.has_unnamed {
+        if !self.earlier.has_unnamed {
             return Marks::new();
         }
         let from = self.key(LegName { escrow: UNNAMED, id, leg: 0 });
         let is_its = |key: &MarkKey| (key.0, key.1) == (from.0, UNNAMED);
-        let firsts = self.marks.iter_from(&from).take_while(|(key, _)| is_its(key));
+        let firsts = self.earlier.marks.iter_from(&from).take_while(|(key, _)| is_its(key));
         let others =
-            self.unnamed_marks.iter_from(&(from, Mark::MIN)).take_while(|((key, _), ())| is_its(key));
+            self.earlier.unnamed_marks.iter_from(&(from, Mark::MIN)).take_while(|((key, _), ())| is_its(key));
         firsts.flat_map(|(_, marks)| marks).chain(others.map(|((key, mark), ())| (key.2, mark))).collect()
     }
 
@@ -157,7 +157,7 @@ impl Ledger {
     /// Every leg of an ID, with its escrow.
     fn all_traces(&self, id: &Id, except: Option<EscrowNo>) -> impl Iterator<Item = (EscrowNo, Trace)> {
         let from = self.key(LegName { escrow: UNNAMED + 1, id, leg: 0 });
-        let named = self.marks.iter_from(&from).take_while(move |(key, _)| key.0 == from.0);
+        let named = self.earlier.marks.iter_from(&from).take_while(move |(key, _)| key.0 == from.0);
         let rows = named.map(|(key, marks)| (key.1, marks)).chain([(UNNAMED, self.unnamed_marks(id))]);
         rows.filter(move |(escrow, _)| Some(*escrow) != except).flat_map(move |(escrow, marks)| {
             marks.into_iter().map(move |(leg, mark)| (escrow, self.follow(leg, mark)))
@@ -169,7 +169,7 @@ impl Ledger {
     pub(in crate::ledger) fn keep_terms(&mut self, number: u64, change: &Change) {
         let (Some(id), 0) = (&change.id, change.connection) else { return };
         if change.escrow == UNNAMED {
-            self.unnamed_terms.insert(&number, &(change.account, change.amount));
+            self.earlier.unnamed_terms.insert(&number, &(change.account, change.amount));
         }
         if change.amount < 0 && self.key_of(id, change.account).is_none() {
             self.take_key(id, change.account, Key::Hold(change.escrow, 0), false);
@@ -238,8 +238,9 @@ impl Ledger {
         };
         let mut traces: BTreeMap<_, _> =
             self.unnamed_marks(id).into_iter().map(trace).filter(may_be_its).collect();
-        let key = self.escrow_numbers.get(escrow).map(|escrow| self.key(LegName { escrow, id, leg: 0 }));
-        let named = key.and_then(|key| self.marks.get(&key)).into_iter().flatten().map(trace);
+        let key =
+            self.connections.escrow_number(escrow).map(|escrow| self.key(LegName { escrow, id, leg: 0 }));
+        let named = key.and_then(|key| self.earlier.marks.get(&key)).into_iter().flatten().map(trace);
         traces.extend(named.map(|(leg, trace)| (leg, Trace { named: true, ..trace })));
         Ok(traces.into_values().collect())
     }
@@ -269,7 +270,7 @@ impl Ledger {
                 (Some(Earlier::Held(hold)), _) => {
                     self.end_session(session);
                     self.end_hold(hold, decision);
-                    session.sums = session.mandate().map(|name| self.sums(name)).unwrap_or_default();
+                    session.sums = session.mandate().map(|name| self.mandates.sums(name)).unwrap_or_default();
                 }
                 (None, Decision::Commit) => {
                     self.force_aside(session, &[*it])?;
@@ -301,32 +302,32 @@ impl Ledger {
     pub(in crate::ledger) fn mark(&mut self, name: LegName<'_>, old: Option<Mark>, new: Option<Mark>) {
         let key = self.key(name);
         if name.escrow != UNNAMED {
-            let mut marks = self.marks.get(&key).unwrap_or_default();
+            let mut marks = self.earlier.marks.get(&key).unwrap_or_default();
             if let [(_, sole @ ..0)] = marks[..] {
-                self.holds.update(&sole.unsigned_abs(), |hold| hold.has_sole_mark = false);
+                self.earlier.holds.update(&sole.unsigned_abs(), |hold| hold.has_sole_mark = false);
             }
             marks.retain(|(place, _)| *place != name.leg);
             marks.extend(new.map(|mark| (name.leg, mark)));
             return if marks.is_empty() {
-                _ = self.marks.remove(&key)
+                _ = self.earlier.marks.remove(&key)
             } else {
-                self.marks.insert(&key, &marks)
+                self.earlier.marks.insert(&key, &marks)
             };
         }
         if let Some(old) = old {
-            self.unnamed_marks.remove(&(key, old));
+            self.earlier.unnamed_marks.remove(&(key, old));
         }
         if let Some(new) = new {
-            self.unnamed_marks.insert(&(key, new), &());
-            self.has_unnamed = true;
+            self.earlier.unnamed_marks.insert(&(key, new), &());
+            self.earlier.has_unnamed = true;
         }
     }
 
     /// Makes a hold's mark that of its entry, or removes it.
     pub(in crate::ledger) fn end_mark(&mut self, number: u64, hold: &Reserved, entry: Option<u64>) {
         match (hold.has_sole_mark.then(|| self.key(hold.name())), entry.map(u64::cast_signed)) {
-            (Some(key), Some(entry)) => self.marks.insert(&key, &vec![(hold.leg, entry)]),
-            (Some(key), None) => _ = self.marks.remove(&key),
+            (Some(key), Some(entry)) => self.earlier.marks.insert(&key, &vec![(hold.leg, entry)]),
+            (Some(key), None) => _ = self.earlier.marks.remove(&key),
             (None, entry) => self.mark(hold.name(), Some(-number.cast_signed()), entry),
         }
     }

@@ -105,8 +105,9 @@ impl Hold {
 
     /// Says how many legs its settlement has, if the reserve did not.
     pub fn count(&self, legs: u32) {
-        self.ledger
-            .update(|ledger| ledger.holds.update(&self.number, |hold| _ = hold.legs.get_or_insert(legs)));
+        self.ledger.update(|ledger| {
+            ledger.earlier.holds.update(&self.number, |hold| _ = hold.legs.get_or_insert(legs))
+        });
     }
 
     /// The escrow cannot tell how this is to end. A closed ledger then lists it, since it may be in the way of a lost
@@ -114,14 +115,14 @@ impl Hold {
     pub fn doubt(&self) {
         self.ledger.update(|ledger| {
             if !ledger.is_open() {
-                ledger.holds.update(&self.number, |hold| hold.is_orphan = true);
+                ledger.earlier.holds.update(&self.number, |hold| hold.is_orphan = true);
             }
         });
     }
 
     pub fn standing(&self) -> Standing {
         self.ledger.read(|ledger| Standing {
-            open: ledger.holds.contains(&self.number),
+            open: ledger.earlier.holds.contains(&self.number),
             history: ledger.is_open().then_some(ledger.counts.open_in),
         })
     }
@@ -150,7 +151,7 @@ impl Ledger {
     pub(in crate::ledger) fn show_hold(&self, hold: u64, open: Reserved) -> OpenHold {
         let Reserved { id, leg, account, amount, since, witness, escrow, legs, is_orphan, .. } = open;
         let (escrow, escrow_lost) =
-            (self.escrow_name(escrow), is_orphan || self.lost_escrows.contains(&witness));
+            (self.connections.escrow_name(escrow), is_orphan || self.earlier.lost_escrows.contains(&witness));
         OpenHold { hold, id: id.into(), leg, account, amount, since, escrow, escrow_lost, legs }
     }
 
@@ -170,11 +171,11 @@ impl Ledger {
 
     /// Returns whether it was open.
     pub(in crate::ledger) fn end_hold(&mut self, number: u64, decision: Decision) -> bool {
-        let Some(hold) = self.holds.remove(&number) else { return false };
+        let Some(hold) = self.earlier.holds.remove(&number) else { return false };
         let Reserved { account, amount, leg, legs, .. } = hold;
         let balance = self.end_funds(account, amount, decision);
         if let Some(mandate) = &hold.mandate {
-            self.positions.update(mandate, |sums| sums.end(amount, decision));
+            self.mandates.positions.update(mandate, |sums| sums.end(amount, decision));
         }
         let entry = (decision == Decision::Commit).then_some(self.feed.last() + 1);
         self.end_mark(number, &hold, entry);

@@ -3,6 +3,7 @@
 
 use vatkeep_sdk::prelude::*;
 
+use super::EarlierRows;
 use crate::{
     ledger::{
         Connection, Earlier, Ledger,
@@ -12,18 +13,20 @@ use crate::{
     wire::{End, Move, Share},
 };
 
-impl Ledger {
+impl EarlierRows {
     /// For a connection with this gap. An escrow that has had a try had been upgraded by then.
-    pub(super) fn earlier_since_at(&self, gap: Option<u64>) -> Time {
-        if gap == Some(0) { self.earlier_since.get(&0).unwrap_or(Time(0)) } else { Time::NEVER }
+    pub fn since_at(&self, gap: Option<u64>) -> Time {
+        if gap == Some(0) { self.since.get(&0).unwrap_or(Time(0)) } else { Time::NEVER }
     }
 
-    fn may_lack_earlier(&self, connection: &Connection) -> bool {
-        self.earlier_since_at(connection.gap) != Time::NEVER
+    pub fn may_lack(&self, connection: &Connection) -> bool {
+        self.since_at(connection.gap) != Time::NEVER
     }
+}
 
+impl Ledger {
     /// Why the book cannot go on.
-    pub(super) fn lack_of_listed(
+    pub(in crate::ledger) fn lack_of_listed(
         &self,
         connection: &Connection,
         share: &Share,
@@ -31,7 +34,7 @@ impl Ledger {
     ) -> Option<String> {
         let is_unknown = |leg: &Move| self.earlier_leg(connection.escrow, &share.id, leg).is_none();
         match listing {
-            _ if !self.may_lack_earlier(connection) || !share.moves.iter().any(is_unknown) => None,
+            _ if !self.earlier.may_lack(connection) || !share.moves.iter().any(is_unknown) => None,
             Listing::Committed => None,
             Listing::Pruned => Some(crate::resync::TOO_OLD_LEDGER.to_owned()),
             Listing::Funded { .. } => Some(format!("it waits for `{}` to be decided", share.id)),
@@ -39,7 +42,7 @@ impl Ledger {
     }
 
     /// Returns whether it ended a hold.
-    pub(super) fn take_listed(
+    pub(in crate::ledger) fn take_listed(
         &mut self,
         session: &mut Session,
         mut share: Share,
@@ -53,16 +56,18 @@ impl Ledger {
                     holds.push(hold);
                     share.moves.push(leg);
                 }
-                None if self.may_lack_earlier(&session.connection) => self.list_conflict(&format!(
+                None if self.earlier.may_lack(&session.connection) => self.recovery.list_conflict(&format!(
                     "the escrow {} has commits that are older than this ledger's first line, which were not applied",
-                    self.escrow_name(escrow).unwrap_or_default()
+                    self.connections.escrow_name(escrow).unwrap_or_default()
                 )),
                 _ => {}
             }
         }
         match listing {
             Listing::Funded { is_sound } => {
-                holds.iter().for_each(|hold| _ = self.holds.update(hold, |it| it.is_orphan &= !is_sound));
+                holds
+                    .iter()
+                    .for_each(|hold| _ = self.earlier.holds.update(hold, |it| it.is_orphan &= !is_sound));
                 Ok(false)
             }
             _ if holds.is_empty() => Ok(false),

@@ -38,7 +38,7 @@ impl Ledger {
                 check_name(currency, "a currency's")?;
                 if ledger.currency.is_none()
                     && ledger.keeps_keys
-                    && (ledger.connected > 0 || !ledger.is_whole())
+                    && (!ledger.connections.is_empty() || !ledger.is_whole())
                 {
                     ledger.note_late_currency();
                     ledger.log(&Act::LateCurrency);
@@ -57,10 +57,10 @@ impl Ledger {
             // Older code may have begun a recovery, on a store from before this upgrade.
             ledger.keep_gap(None);
             // Whoever has a teller of version 0.3 could otherwise move any money.
-            if ledger.mandates.contains(OLD_TELLERS) {
+            if ledger.mandates.grants.contains(OLD_TELLERS) {
                 ledger.take_mandate(OLD_TELLERS, false)?;
             }
-            if !ledger.earlier_since.contains(&0) {
+            if !ledger.earlier.since.contains(&0) {
                 // What is older may have been paid at another ledger of its name, and be in its opening balances.
                 let first = ledger.statement.iter().next().filter(|_| ledger.predates_keys());
                 ledger.open_log(first.map_or(Time(0), |(_, first)| first.stamp().0));
@@ -106,9 +106,9 @@ impl Ledger {
         (self.counts.salt, self.counts.open_in) = (random() | 1, Self::first_open_in());
         self.feed.note_incarnation();
         (self.unmarked, self.unreviewed) = (self.feed.last(), Some(0));
-        self.wary = self.lost_escrows.iter().next().is_some();
+        self.wary = self.earlier.lost_escrows.iter().next().is_some();
         let terms = Terms { debit: Accounts::all(), credit: None, limit: u64::MAX };
-        self.mandates.insert(OLD_TELLERS, &Grant::new(terms));
+        self.mandates.grants.insert(OLD_TELLERS, &Grant::new(terms));
     }
 
     /// Does a first slice, which is all that a small ledger needs.
@@ -131,7 +131,7 @@ impl Ledger {
             if let (Some(id), Some(leg)) = (change.id, change.leg) {
                 self.mark(LegName { escrow: UNNAMED, id: &id, leg }, None, Some(number.cast_signed()));
                 if change.note.is_some() {
-                    self.adjustments.remove(&(id.into(), leg));
+                    self.earlier.adjustments.remove(&(id.into(), leg));
                 }
             }
             self.unmarked = number - 1;
@@ -140,7 +140,7 @@ impl Ledger {
     }
 
     fn review_holds(&mut self, after: u64) {
-        let holds: Vec<_> = self.holds.iter_after(Some(&after)).take(SLICE_ROWS).collect();
+        let holds: Vec<_> = self.earlier.holds.iter_after(Some(&after)).take(SLICE_ROWS).collect();
         self.unreviewed = holds.last().map(|(number, _)| *number).filter(|_| holds.len() == SLICE_ROWS);
         for (number, hold) in holds {
             if hold.escrow == UNNAMED && !hold.has_sole_mark {
