@@ -100,6 +100,7 @@ impl<R, O> Step<R, O> {
 
 /// The verdict on a share, from those on its keys in order. It is declined only if none of them has paid, or
 /// may have.
+#[inline(always)]
 pub fn weigh_keys<R, O>(
     keys: impl IntoIterator<Item = Result<(), Objection<R, O>>>,
 ) -> Result<(), Objection<R, O>> {
@@ -117,6 +118,7 @@ pub fn weigh_keys<R, O>(
 /// A reserve of a try that the ledger does not hold. One that `may_wait` keeps its ID if it is short of funds.
 ///
 /// An escrow never sends a reserve twice, nor after an end, so the host need not look for an ended record.
+#[inline(always)]
 pub fn reserve<B: Books>(may_wait: bool, books: &mut B) -> StepOf<B> {
     match books.check_keys().and_then(|()| books.set_aside()) {
         Ok(()) => {

@@ -1,7 +1,10 @@
 //! The encoding of a try's rows and messages. It has no names or tags, so a field or a variant may only be added at the end
 //! of its type, and a stored type needs a new map for that.
 
-use std::{cell::OnceCell, ops::Deref};
+use std::{
+    cell::OnceCell,
+    ops::{Deref, Range},
+};
 
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -49,21 +52,30 @@ pub fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
 
 /// A part of a row that never changes. It is packed once, and unpacked only in the cranks that look at it.
 pub struct Fixed<T> {
-    packed: Bytes,
+    /// The row that it was read from, or else only itself.
+    bytes: Bytes,
+    place: Range<usize>,
     value: OnceCell<Box<T>>,
 }
 
 impl<T: Serialize> Fixed<T> {
     pub fn new(value: T) -> Self {
-        Self { packed: pack(&value), value: Box::new(value).into() }
+        let bytes = pack(&value);
+        Self { place: 0..bytes.len(), bytes, value: Box::new(value).into() }
     }
 
-    pub fn of_packed(packed: Bytes) -> Self {
-        Self { packed, value: OnceCell::new() }
+    /// It is not the first thing in its row.
+    pub fn within(row: Bytes, place: Range<usize>) -> Self {
+        Self { bytes: row, place, value: OnceCell::new() }
     }
 
     pub fn packed(&self) -> &[u8] {
-        &self.packed
+        &self.bytes[self.place.clone()]
+    }
+
+    /// It is empty unless it was read from one.
+    pub fn row(&self) -> &[u8] {
+        if self.place.start > 0 { &self.bytes } else { &[] }
     }
 }
 
@@ -71,6 +83,6 @@ impl<T: DeserializeOwned> Deref for Fixed<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        self.value.get_or_init(|| unpack(&self.packed))
+        self.value.get_or_init(|| unpack(&self.bytes[self.place.clone()]))
     }
 }

@@ -19,6 +19,7 @@ pub struct Failure<R> {
 pub type ObjectionTo<T> = Objection<<T as Terms>::Reason, <T as Terms>::Owner>;
 
 impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
+    #[inline(always)]
     pub(super) fn hear(
         &mut self,
         part: usize,

@@ -18,6 +18,9 @@ pub trait Clock {
 impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
     /// Does what follows from the events so far. With no clock it decides nothing.
     pub fn advance(&mut self, clock: Option<&impl Clock>) {
+        if let State::Committing { .. } = self.state {
+            return;
+        }
         self.checked(|attempt| {
             if let (State::Preparing, Some(clock)) = (&attempt.state, clock) {
                 attempt.decide(clock);

@@ -136,8 +136,6 @@ pub(super) struct Try {
     pub timeline: Vec<Delay>,
     /// When each part's ledger applied its commit, by that one's clock, or else zero.
     pub applied: Vec<Time>,
-    /// What it was read from.
-    pub row: Bytes,
     /// The fingerprint of its condition.
     pub when: Option<u64>,
     /// Its client waits on a promise in `replies`.
@@ -208,7 +206,6 @@ impl Try {
             sealed: Bytes::new(),
             timeline: Vec::new(),
             applied: Vec::new(),
-            row: Bytes::new(),
             when: None,
             has_reply: false,
             may_wait: false,

@@ -65,7 +65,7 @@ impl Escrow {
             when: attempt.when,
             settled_by: attempt.owner().map(|owner| owner.escrow.clone()),
             is_finished: attempt.is_finished(),
-            bytes: attempt.row.len(),
+            bytes: attempt.row().len(),
             reference: attempt.terms.reference.clone(),
         }
     }

@@ -63,7 +63,9 @@ impl Load {
         });
         (self.legs, self.bytes) = (self.legs + legs, self.bytes + bytes);
         let fits = self.legs == legs || self.legs <= MOST_LEGS && self.bytes <= MOST_BYTES;
-        self.round.extend(next.filter(|_| fits));
+        if fits && let Some(next) = next {
+            self.round.push(next);
+        }
         fits
     }
 }

@@ -175,8 +175,8 @@ impl Escrow {
             let (number, mut outline, mut recalls, mut tag) = (*number, None, None, None);
             for (part, parcel) in attempt.parcels.iter().enumerate() {
                 let Some(owed) = attempt.owes(part) else { continue };
-                let ledger = attempt.ledger(part);
                 let mut open = || {
+                    let ledger = attempt.ledger(part);
                     let link = links.next().unwrap_or_else(|| self.links.get(ledger));
                     let is_due =
                         link.flow == Flow::Open || link.flow == Flow::Draining && draining == Some(ledger);
@@ -187,7 +187,11 @@ impl Escrow {
                     ));
                     batches.len() - 1
                 };
-                let nth = if round.len() == 1 { open() } else { *places.entry(ledger).or_insert_with(open) };
+                let nth = if round.len() == 1 {
+                    open()
+                } else {
+                    *places.entry(attempt.ledger_bytes(part)).or_insert_with(open)
+                };
                 let batch = &mut batches[nth].1;
                 batch.parts.push((place, part));
                 if !batch.is_due {

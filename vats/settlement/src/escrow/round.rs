@@ -30,7 +30,11 @@ impl Escrow {
         numbers.sort_unstable();
         numbers.dedup();
         let mut round = Round::with_capacity(numbers.len());
-        round.extend(numbers.into_iter().filter_map(|number| self.in_hand(number)));
+        for number in numbers {
+            if let Some(it) = self.in_hand(number) {
+                round.push(it);
+            }
+        }
         round
     }
 

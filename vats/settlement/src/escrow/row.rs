@@ -90,13 +90,18 @@ impl<'a> Reader<'a> {
 }
 
 impl Try {
+    /// What it was read from, if anything.
+    pub fn row(&self) -> &[u8] {
+        self.terms.row()
+    }
+
     /// The name of the link to a part's ledger.
     pub fn ledger(&self, part: usize) -> &str {
         str::from_utf8(self.ledger_bytes(part)).expect("it was text")
     }
 
     pub fn ledger_bytes(&self, part: usize) -> &[u8] {
-        match &self.row[self.parcels[part].name.clone()] {
+        match &self.row()[self.parcels[part].name.clone()] {
             [] => self.terms.parts[part].ledger.as_bytes(),
             name => name,
         }
@@ -104,7 +109,7 @@ impl Try {
 
     /// Whether it has an end that its row lacked.
     pub fn has_just_ended(&self) -> bool {
-        self.end().is_some() && self.row.get(1).is_some_and(|state| state & 3 == 0)
+        self.end().is_some() && self.row().get(1).is_some_and(|state| state & 3 == 0)
     }
 
     pub fn to_row(&self) -> Bytes {
@@ -163,7 +168,7 @@ impl Try {
             Ok(uuid) if state & UUID != 0 => Id::Uuid(uuid),
             _ => Id::Text(str::from_utf8(id).expect("it was text").to_owned()),
         };
-        let (terms, leg_count, count) = (Fixed::of_packed(from.bytes()), from.count() as u32, from.count());
+        let (terms, leg_count, count) = (from.range(), from.count() as u32, from.count());
         let (mut begun, mut due, mut note, mut sealed) = Default::default();
         let (mut parts, mut parcels) = (Vec::with_capacity(count), Vec::with_capacity(count));
         if state & FINISHED != 0 {
@@ -197,7 +202,7 @@ impl Try {
         let head = Head { state, begun, due, has_when, is_early, is_firm, is_item, is_refused, witnessed };
         Self {
             id,
-            life: Attempt::resume(terms, head, parts),
+            life: Attempt::resume(Fixed::within(row, terms), head, parts),
             leg_count,
             id_per_payer,
             parcels,
@@ -205,7 +210,6 @@ impl Try {
             sealed,
             timeline,
             applied,
-            row,
             when,
             has_reply,
             may_wait,

@@ -39,7 +39,7 @@ impl Escrow {
             let row =
                 self.outcomes.rows.get(&last).filter(|(number, _)| *number <= self.witnesses.last_of_0_6());
             let found = row.and_then(|(number, stamp)| Some((number, stamp.0, self.attempt(number)?)));
-            load += found.as_ref().map_or(1, |(_, _, it)| weight(it.leg_count as usize, it.row.len()));
+            load += found.as_ref().map_or(1, |(_, _, it)| weight(it.leg_count as usize, it.row().len()));
             if let Some((number, at, attempt)) = found.filter(|(_, _, it)| self.has_ended_inside(it)) {
                 // A restored store may lack later ones, so it must not say that the log has them all.
                 if at < horizon || logged == MOST_LOGGED || !self.is_sure() {

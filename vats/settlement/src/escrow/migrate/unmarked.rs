@@ -19,7 +19,7 @@ impl Escrow {
     pub(in crate::escrow) fn with_duties(&self, row: Bytes) -> Bytes {
         let attempt = Try::from_row(row);
         if attempt.end().is_some() || attempt.parts().iter().any(|it| it.duties.keeps_refund) {
-            return attempt.row;
+            return attempt.row().to_vec().into();
         }
         let terms = self.located(attempt.terms.clone());
         let head = terms.head(attempt.begun());

@@ -42,7 +42,7 @@ pub(in crate::escrow) fn page(entries: &[Booked]) -> Option<Bytes> {
 
 impl Try {
     pub(super) fn weight(&self) -> usize {
-        crate::resync::weight(self.leg_count as usize, self.row.len())
+        crate::resync::weight(self.leg_count as usize, self.row().len())
     }
 }
 

@@ -1,5 +1,7 @@
-//! What reads the rows of old releases: what versions before 0.6 stored, and the protocol of their escrows, in which a hold is an object and each leg has a mark.
-//! No such hold is made any more, but those that are stored still end.
+//! What reads the rows of old releases.
+//!
+//! In the protocol of escrows before version 0.6, a hold is an object and each leg has a mark. No such hold is made any more, but
+//! those that are stored still end.
 
 mod book;
 mod hold;
