@@ -95,6 +95,13 @@ fn an_end_is_final_may_be_repeated_and_is_confirmed_only_if_it_is_so() {
 }
 
 #[test]
+fn a_closed_ledger_has_a_refund_repeated_since_it_may_have_confirmed_that() {
+    let mut closed = Facts { is_open: false, ..WILLING };
+    let step = ledger::end(Record::Nothing, End::Refunded, Some(&mut closed), false);
+    assert_eq!(step, Step { effect: None, answer: Err(Objection::Lost) });
+}
+
+#[test]
 fn a_book_only_adds_and_may_be_repeated() {
     let mut entries = Vec::from(ENDS.map(Entry::End));
     for end in ENDS.map(Some).into_iter().chain([None]) {

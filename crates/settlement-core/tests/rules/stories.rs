@@ -2,7 +2,8 @@
 
 use vatkeep_settlement_core::{
     End,
-    escrow::{Attempt, Event, Head, Outcome, Owed, Part, Site, Terms},
+    escrow::{Attempt, Event, Findings, Head, Outcome, Owed, Part, Site, Terms},
+    ledger::Record,
 };
 
 use crate::host::*;
@@ -66,6 +67,35 @@ fn a_try_that_is_put_off_makes_way_once_its_payer_is_free_and_passes_on_a_cancel
     assert!(attempt.is_deferred() && !attempt.makes_way());
     exchange(&mut attempt, 0, None, IN_TIME);
     assert!(attempt.makes_way() && attempt.was_cancelled() && attempt.answer(true).is_none());
+}
+
+#[test]
+fn a_deal_beside_its_escrow_is_funded_and_freed_only_once_another_kernel_knows() {
+    let mut deal = begin(Layout("Pr"), true);
+    (0..2).for_each(|part| exchange(&mut deal, part, None, IN_TIME));
+    assert_eq!((deal.is_funded(), deal.owes(1)), (false, Some(Owed::Mark)));
+    exchange(&mut deal, 1, None, IN_TIME);
+    assert!(deal.is_funded());
+
+    deal.apply(Event::Cancel);
+    deal.advance(Some(&IN_TIME));
+    assert!(deal.owes(0).is_none() && deal.awaits_release());
+    exchange(&mut deal, 1, None, IN_TIME);
+    assert_eq!(deal.owes(0), Some(Owed::End { end: End::Refunded, with_share: false }));
+}
+
+#[test]
+fn after_a_restore_a_payer_that_is_not_whole_must_confirm_a_deals_hold() {
+    for is_whole in [true, false] {
+        let mut deal = begin(Layout("pr"), true);
+        deal.apply(Event::Rebuilt);
+        for part in 0..2 {
+            deal.apply(Event::Reported { part, record: Record::Held, is_whole, is_remote: true });
+        }
+        deal.apply(Event::Judged(Findings { is_remote: &[true; 2], ..Findings::default() }));
+        assert_eq!(deal.is_funded(), is_whole);
+        assert_eq!([0, 1].map(|part| deal.owes(part).is_some()), [!is_whole, false]);
+    }
 }
 
 /// Terms that are still packed.

@@ -118,7 +118,7 @@ impl Escrow {
         let member = name.split('/').next().unwrap_or(name);
         // Version 0.6 left only the link.
         let is_barred = |it: &&str| {
-            self.connections.is_barred(*it) || self.links.contains(*it) && !self.connections.contains(*it)
+            self.connections.is_barred(it) || self.links.contains(it) && !self.connections.contains(it)
         };
         if let Some(barred) = [member, name].into_iter().find(is_barred) {
             return refuse(format!("`{barred}` has been disconnected"));
