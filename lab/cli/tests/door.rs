@@ -77,6 +77,31 @@ async fn an_idle_kernel_whose_disk_hangs_is_not_ready() {
     until_ready_says(&network, "200 ready").await;
 }
 
+#[tokio::test]
+async fn a_kernel_at_work_shows_how_full_its_thread_is_and_its_busiest_vat() {
+    let network = Network::launch(Options::new(Program::new(LAB, &["kernel"]), 1)).await.unwrap();
+    network.deploy(0, "idle", vatkeep_vats::PROBE, json!([])).await.unwrap();
+    let probe = Ref(network.deploy(0, "busy", vatkeep_vats::PROBE, json!([])).await.unwrap());
+    let connection = network.client(0).connection().await.unwrap();
+    let add = Request::call(probe, "add", Json::of(&(1,)).unwrap(), None);
+
+    let work = async {
+        loop {
+            for answer in Vec::from_iter((0..1000).map(|_| connection.send(&add))) {
+                answer.await.unwrap();
+            }
+            let thread = network.status(0).await.unwrap().thread.unwrap_or_default();
+            if let Some(vat) = &thread.busiest_vat {
+                break (vat.name.clone(), thread.running_percent);
+            }
+        }
+    };
+
+    let (name, running_percent) = timeout(PATIENCE, work).await.expect("no vat was shown");
+    assert_eq!(name, "busy");
+    assert!((1..=100).contains(&running_percent));
+}
+
 async fn strangers(address: SocketAddr, says: &str) -> Vec<TcpStream> {
     let mut sockets = Vec::new();
     for _ in 0..300 {

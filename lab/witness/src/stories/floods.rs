@@ -129,7 +129,7 @@ pub async fn an_overload(stage: &mut Stage) -> Result<()> {
 }
 
 /// An overloaded kernel's port refuses a try before it has read the key.
-fn is_turned_away_unread(answer: &Answer) -> bool {
+pub(super) fn is_turned_away_unread(answer: &Answer) -> bool {
     matches!(answer, Answer::Error(error) if error.code == "Busy" && !answer.is_refusal())
 }
 

@@ -7,7 +7,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::{A, B, Stage, floods::slow_plan, plan};
+use super::{
+    A, B, Stage,
+    floods::{is_turned_away_unread, slow_plan},
+    plan,
+};
 use crate::{
     Promise::{Authority, Backpressure, Delivery},
     record::{Answer, Deed, End, Try},
@@ -90,7 +94,8 @@ pub async fn line_order_in_an_overload(stage: &mut Stage) -> Result<()> {
             let example = || format!("{id} at object {object} ran at {:?}: {tried:?}", runs.get(id));
             counts[usize::from(tried.answer.is_refusal())] += 1;
             if let Answer::Error(error) = &tried.answer {
-                let is_true = tried.answer.is_refusal() && !runs.contains_key(id);
+                let is_refused = tried.answer.is_refusal() || is_turned_away_unread(&tried.answer);
+                let is_true = is_refused && !runs.contains_key(id);
                 stage.verdict.require(Backpressure, "an overload's refusals never run", is_true, example);
                 if error.message.contains("coming faster than") {
                     let waited = tried.answered_ms - tried.sent_ms >= LEAST_WAIT_MS;
