@@ -9,10 +9,12 @@ use std::{
         LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use vatkeep_api::{Code, Error};
 use vatkeep_kernel::load::{Level, Quota, Weight};
 
@@ -20,6 +22,10 @@ use crate::{answer::Asked, port::Meter};
 
 /// What the metrics call such a refusal.
 pub(crate) const CAUSE: &str = "OverloadAtPort";
+/// How long a plain HTTP request waits for room, and how often it asks. A longer one only waits for its refusal.
+const HOLD: Duration = Duration::from_millis(700);
+const ASK_EVERY: Duration = Duration::from_millis(50);
+const HELD_BYTES: usize = 8 << 10;
 
 /// As much of a call or a look-up as admission needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,6 +118,20 @@ impl Admission {
             state.quota = Quota::default();
         }
         std::mem::take(&mut state.has_refused)
+    }
+
+    /// Keeps a plain HTTP request that was not admitted, and gives it back if it finds room in time. Its connection asks
+    /// nothing more meanwhile, whereas a refusal would cost half as much as a payment, and might only bring it back.
+    pub async fn hold<R>(&self, ask: Ask<'_>, mut request: Option<R>) -> Option<R> {
+        request.take_if(|_| ask.bytes > HELD_BYTES);
+        let until = Instant::now() + HOLD;
+        while Instant::now() < until {
+            sleep(ASK_EVERY).await;
+            if request.is_some() && self.admits(0, ask) {
+                return request;
+            }
+        }
+        None
     }
 
     /// `stream` is 0 for all of plain HTTP.

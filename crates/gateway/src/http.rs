@@ -16,7 +16,7 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use tokio::{
     sync::{Notify, oneshot},
-    time::{sleep_until, timeout},
+    time::timeout,
 };
 use vatkeep_api::{
     Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
@@ -241,12 +241,15 @@ impl Http {
         let waits = matches!(head.method, Method::POST | Method::GET | Method::HEAD);
         let mut session = Session::new(self.place.context.clone());
         let ask = Ask { asked: Asked::by(&request), method: method.unwrap_or_default().as_bytes(), bytes };
+        let mut request = Some(request);
         if waits && !session.admits(ask) {
-            drop(request);
+            // It need not reach the kernel now, so it may be given up with its client.
             staged.notify_one();
-            sleep_until(shared.throttle.http_refusal_at()).await;
-            return Ok(Outcome::of(Err(ask.refusal().error.clone()), ask.asked));
+            request = shared.admission.hold(ask, request).await;
         }
+        let Some(request) = request else {
+            return Ok(Outcome::of(Err(ask.refusal().error.clone()), ask.asked));
+        };
         session.stage(0, request, head.headers.get("traceparent").and_then(|header| header.to_str().ok()))?;
         staged.notify_one();
         if let Some(wait) = wait.filter(|_| waits) {

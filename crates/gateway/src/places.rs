@@ -10,8 +10,9 @@ use std::{
     net::{IpAddr, Ipv6Addr},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -24,6 +25,10 @@ use crate::{
 };
 
 const STRANGERS_SHARE: usize = 4;
+/// A client that is evicted as it waits connects again, and evicts another. With more of them than places, that would take
+/// all of the kernel's time. So the port rests after every so many, and newcomers wait in the system's queue.
+const INTERRUPTED_PER_REST: u32 = 16;
+const REST: Duration = Duration::from_millis(32);
 
 pub(crate) struct Places {
     limit: usize,
@@ -34,6 +39,8 @@ pub(crate) struct Places {
     /// A stranger's large request may be the repeat of a call whose URL's lease has ended, so it is still read.
     strangers_large_requests: Arc<Room>,
     pub evictions: AtomicU64,
+    /// Clients that were evicted as they waited for answers, since the port last rested.
+    interrupted: AtomicU32,
 }
 
 #[derive(Default)]
@@ -76,7 +83,14 @@ impl Places {
             large_requests: Room::new(large_requests),
             strangers_large_requests: Room::new(1),
             evictions: AtomicU64::new(0),
+            interrupted: AtomicU32::new(0),
         }
+    }
+
+    /// How long to accept no connection, if any such rest is due.
+    pub fn take_rest(&self) -> Option<Duration> {
+        let rested = |count: u32| count.checked_sub(INTERRUPTED_PER_REST);
+        self.interrupted.try_update(Relaxed, Relaxed, rested).ok().map(|_| REST)
     }
 
     pub fn taken(&self) -> usize {
@@ -146,6 +160,8 @@ impl Place {
         if let Some(evicted) = table.make_room(places.limit) {
             evicted.tenancy.close();
             places.evictions.fetch_add(1, Relaxed);
+            let is_interrupted = evicted.is_client.load(Relaxed) && evicted.is_waiting.load(Relaxed);
+            places.interrupted.fetch_add(is_interrupted.into(), Relaxed);
         }
         table.strangers.insert(source, number, seat.clone());
         drop(table);

@@ -189,6 +189,9 @@ impl Gateway {
                 tracing::warn!("cannot accept a client: {error}");
                 sleep(Duration::from_millis(100)).await;
             }
+            if let Some(rest) = context.shared.places.take_rest() {
+                sleep(rest).await;
+            }
             // Connections that have been evicted close, and new ones are read, before many more are accepted.
             turns += 1;
             if turns % ACCEPTS_AT_ONCE == 0 {

@@ -22,16 +22,8 @@ const PERIOD: Duration = Duration::from_millis(20);
 const FEW: u32 = 100 * KERNEL_WEIGHT;
 /// Well within the time after which a client takes silence for a lost kernel.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// 2,000 a second, since each costs about as much as a payment's crank.
-const EACH_OVER_HTTP: Duration = Duration::from_micros(500);
-/// Within the `Retry-After` that it carries.
-const LONGEST_HOLD: Duration = Duration::from_millis(750);
-
 #[derive(Default)]
-pub(crate) struct Throttle {
-    streams: Mutex<Option<Instant>>,
-    http: Mutex<Option<Instant>>,
-}
+pub(crate) struct Throttle(Mutex<Option<Instant>>);
 
 /// One stream's refusals.
 #[derive(Default)]
@@ -44,16 +36,8 @@ pub(crate) struct Account {
 }
 
 impl Throttle {
-    /// When to send a refusal over plain HTTP. Its connection asks nothing more until then, so a wait is all the
-    /// backoff that a client without manners needs.
-    pub fn http_refusal_at(&self) -> Instant {
-        let (now, mut clock) = (Instant::now(), self.http.lock());
-        let at = clock.map_or(now, |clock| (clock + EACH_OVER_HTTP).clamp(now, now + LONGEST_HOLD));
-        *clock.insert(at)
-    }
-
     pub fn charge(&self, account: &mut Account, weight: u32) {
-        let (now, mut clock) = (Instant::now(), self.streams.lock());
+        let (now, mut clock) = (Instant::now(), self.0.lock());
         // It is kept a burst ahead, so that no time before the process began is needed.
         let ahead = (clock.map_or(now, |clock| clock.max(now)) + EACH * weight).min(now + LONGEST_PAUSE);
         *clock = Some(ahead);
@@ -70,15 +54,6 @@ impl Throttle {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_lone_refusal_over_http_is_prompt_and_a_crowd_of_them_is_held() {
-        let throttle = Throttle::default();
-        let held = Vec::from_iter((0..4096).map(|_| throttle.http_refusal_at() - Instant::now()));
-        assert_eq!([held[0], held[2], held[4095]], [Duration::ZERO, 2 * EACH_OVER_HTTP, LONGEST_HOLD]);
-        tokio::time::advance(2 * LONGEST_HOLD).await;
-        assert_eq!(throttle.http_refusal_at(), Instant::now());
-    }
 
     #[tokio::test(start_paused = true)]
     async fn a_full_door_that_is_shed_at_once_pauses_no_stream() {

@@ -70,6 +70,23 @@ async fn a_key_that_follows_the_arguments_still_leaves_doubt() {
 }
 
 #[tokio::test]
+async fn a_plain_http_request_waits_for_room_and_is_then_served() {
+    let mut stage = Stage::new();
+    stage.port.set_level(NO_ROOM);
+    let paying = stage.http("POST URL/pay?key=k", "", b"[1]");
+    while !stage.port.set_level(NO_ROOM) {
+        tokio::task::yield_now().await;
+    }
+
+    stage.port.set_level(Some(Level { waiting: 0, room: 100 }));
+
+    tokio::select! {
+        key = stage.echo() => assert_eq!(key.as_deref(), Some("k")),
+        response = paying => panic!("it got {}", response.unwrap().body),
+    }
+}
+
+#[tokio::test]
 async fn a_revocation_is_never_refused() {
     let mut stage = Stage::new();
     stage.port.set_level(NO_ROOM);

@@ -57,6 +57,20 @@ async fn strangers_displace_only_each_other() {
 }
 
 #[tokio::test]
+async fn clients_that_wait_are_evicted_at_a_bounded_rate() {
+    let mut stage = Stage::with(|config| config.limits.connections = 8);
+    let post = format!("POST {}/m HTTP/1.1\r\nContent-Length: 0\r\n\r\n", TARGET.url(""));
+    let (began, mut clients) = (std::time::Instant::now(), Vec::new());
+
+    for _ in 0..8 + 250 {
+        clients.push(stranger(&stage, &post).await);
+        while !matches!(stage.input().await, vatkeep_gateway::Input::Request(..)) {}
+    }
+
+    assert!(began.elapsed() > Duration::from_millis(450), "over 500 a second were evicted");
+}
+
+#[tokio::test]
 async fn an_idle_client_is_evicted_before_one_that_waits() {
     let mut stage = Stage::with(|config| config.limits.connections = 2);
     let waiting = stage.http("POST URL/m", "", b"");
