@@ -5,6 +5,10 @@ use core::ops::DerefMut;
 use super::{Abort, Attempt, Bar, Outcome, Part, Stage, State, Terms};
 use crate::{Kind, Reason, Why};
 
+/// A try that may be late, and has no more than this left, is left to time out. A hand-over's doubt is a round trip, so
+/// it drops none.
+const SOON_MS: u64 = 1000;
+
 /// The escrow's steady clock, as read in the crank that decides. Answers may have waited for that crank
 /// through an outage.
 pub trait Clock {
@@ -36,7 +40,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         let is_held = self.all(Stage::Held);
         match self.due {
             Some(due) if clock.now() > due => self.refund(Why::TimedOut.into()),
-            Some(due) if is_held && self.may_be_late(clock, due) => self.drop_unless_overdue_item(clock),
+            Some(due) if is_held && self.may_be_late(clock, due) => self.drop_or_let_time_out(clock, due),
             Some(_) if is_held => self.head.state = State::Committing { is_proven: false },
             _ if !is_held && self.parts.iter().all(Part::has_voted) => {
                 self.drop_for(Why::PutOff.into());
@@ -49,9 +53,11 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
     /// A file would repeat an item that is dropped, with a new timeout, so one that is late by the wall clock is
     /// left to time out. That clock thus picks between two ends that are both safe.
     #[cold]
-    fn drop_unless_overdue_item(&mut self, clock: &impl Clock) {
+    fn drop_or_let_time_out(&mut self, clock: &impl Clock, due: u64) {
         let waited_ms = clock.wall_ms().saturating_sub(self.terms.submitted_ms());
-        if !(self.is_item && waited_ms > self.terms.timeout_ms()) {
+        let is_overdue_item = self.is_item && waited_ms > self.terms.timeout_ms();
+        let is_due_soon = due.saturating_sub(clock.now()) <= SOON_MS;
+        if !is_overdue_item && !is_due_soon {
             self.drop_for(Why::Unmeasured.into());
         }
     }

@@ -12,7 +12,7 @@ use vatkeep_settlement_core::{
     ledger::{Books, Verdict},
 };
 
-pub const TIMEOUT_MS: u64 = 100;
+pub const TIMEOUT_MS: u64 = 10_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
 pub struct Reason(pub Kind);

@@ -24,7 +24,19 @@ fn the_last_vote_commits_up_to_the_last_millisecond_that_is_sure() {
     assert_eq!(end_at(TIMEOUT_MS, 0), End::Committed);
     assert_eq!(end_at(TIMEOUT_MS + 1, 0), End::Refunded);
     assert_eq!(end_at(TIMEOUT_MS - 10, 10), End::Committed);
-    assert_eq!(end_at(TIMEOUT_MS - 10, 11), End::Dropped);
+    assert_eq!(end_at(TIMEOUT_MS - 1001, 1002), End::Dropped);
+}
+
+#[test]
+fn a_try_whose_timeout_is_within_a_short_doubt_neither_commits_nor_ends_before_that() {
+    for (left_ms, uncounted) in [(0, 1), (10, 11), (1000, 1001)] {
+        let mut attempt = begin(Layout("p"), false);
+        exchange(&mut attempt, 0, None, Clock { now: TIMEOUT_MS - left_ms, uncounted });
+        attempt.advance(Some(&Clock { now: TIMEOUT_MS, uncounted }));
+        assert_eq!(attempt.end(), None);
+        attempt.advance(Some(&Clock { now: TIMEOUT_MS + 1, uncounted }));
+        assert_eq!(attempt.end(), Some(End::Refunded));
+    }
 }
 
 #[test]

@@ -309,6 +309,15 @@ fn a_settlement_does_not_commit_after_an_outage_that_its_kernel_could_not_measur
 }
 
 #[test]
+fn a_settlement_that_may_be_late_and_has_under_a_second_left_times_out_with_no_error() {
+    let end = across(1000, |world, hub| {
+        world.change_machine(hub);
+        world.restart(hub);
+    });
+    assert_eq!(end.unwrap().outcome, Outcome::Refunded);
+}
+
+#[test]
 fn a_settlement_goes_on_after_a_restart_unless_the_two_clocks_differ_on_whether_its_time_is_up() {
     let after = |down_s, skew_ms| {
         let end = across(3_600_000, |world, hub| {
