@@ -48,7 +48,8 @@ The figures above divide by a saturation that was timed only before the overload
 | HTTP, near | 0.78, 1.07; 2, 0 | 0.22, 0.93; 1, never |
 | HTTP, far | 1.15, 1.04; 0, 0 | 0.88, 0.59; 0, 3 |
 
-**The target of 0.9 in each is not shown.** The last column is void: saturation itself went from 11,200 to 4,600 between two trials. At a load of 40 to 70, streams were calm within 2 s in ten of eleven trials
+**The target of 0.9 in each is not shown.** The last column is void: saturation itself went from 11,200 to 4,600 between two trials. One more run of streams on near links, at a load of 120 to 240, gave 1.16 and 0.54, and was calm after 2 and 5 s.
+At a load of 40 to 70, streams were calm within 2 s in ten of eleven trials
 from the third step on, and the other had only 4 s to be so. Every answer and balance was right in every run that ended, and the kernel stayed within its budget of 512 MiB, at 465 or less.
 
 ## Plain HTTP
