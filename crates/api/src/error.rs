@@ -196,7 +196,7 @@ impl From<Rejection> for Error {
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         let code = match &refusal {
-            Refusal::UnknownUrl => Code::UnknownUrl,
+            Refusal::UnknownUrl | Refusal::UrlMayBeLost { .. } => Code::UnknownUrl,
             Refusal::UrlRevoked => Code::UrlRevoked,
             Refusal::UnknownKey | Refusal::KeyMayBeLost { .. } => Code::UnknownKey,
             Refusal::KeyReused => Code::KeyReused,

@@ -51,13 +51,14 @@ impl Role {
             R::Kernel(C::DeadLetters { export: false, .. }) => Self::Viewer,
             R::Kernel(C::Actions { .. } | C::Head | C::Urls { .. } | C::DeadLetters { .. }) => Self::Auditor,
             R::Kernel(C::Find { .. } | C::FindUnawaited { .. } | C::Why { .. }) => Self::Auditor,
+            R::Kernel(C::LostUrls { .. }) => Self::Auditor,
             R::Node(N::Logs { .. }) | R::SignRecord | R::Prove { .. } => Self::Auditor,
             R::Operators(changes) if changes.is_empty() => Self::Auditor,
             R::Kernel(C::Root { stand_in: true, .. } | C::RevokeUrl { .. } | C::Audit { .. }) => {
                 Self::Operator
             }
             R::Kernel(C::RetryCall { .. } | C::CancelCall { .. }) => Self::Operator,
-            R::Kernel(C::PinUrl { .. } | C::KeepUrls) => Self::Operator,
+            R::Kernel(C::PinUrl { .. } | C::KeepUrls | C::DismissLostUrls { .. }) => Self::Operator,
             R::Line(_) | R::Backup | R::Node(N::HandOver { .. }) => Self::Operator,
             R::Run(invocation) => Self::needed_to_run(&invocation.command),
             _ => Self::Admin,

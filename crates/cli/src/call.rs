@@ -15,7 +15,7 @@ use crate::console::Console;
 use crate::operator::{Global, ask};
 use crate::output::{Consent, cells, or_dash, printable, say, span};
 use crate::paging::Pages;
-use crate::{Exit, files};
+use crate::{Exit, files, lost_urls};
 
 /// The arguments of a call, a deploy or an upgrade.
 #[derive(clap::Args)]
@@ -185,6 +185,10 @@ pub enum UrlVerb {
         #[command(flatten)]
         consent: Consent,
     },
+    /// List the pinned URLs that a restore has lost, whose holders need new ones
+    Lost(Pages),
+    /// Empty that list, once you have replaced them
+    Dismiss(Consent),
     /// End one URL and let go of its reference. An ID from `url list` will do as the target
     Revoke {
         #[command(flatten)]
@@ -226,6 +230,8 @@ impl UrlVerb {
                 console.output.done("Revoked.")
             }
             Self::Keep { pin, consent } => keep_urls(&Console::open(global).await?, pin, &consent).await,
+            Self::Lost(pages) => lost_urls::list(&Console::open(global).await?, pages).await,
+            Self::Dismiss(consent) => lost_urls::dismiss(&Console::open(global).await?, consent).await,
             Self::Pin(target) if target.target.starts_with("url:") => {
                 let id = target.target.parse().map_err(anyhow::Error::msg)?;
                 let console = Console::open(global).await?;
@@ -267,6 +273,7 @@ async fn keep_urls(console: &Console, pins: bool, consent: &Consent) -> Result<(
         console.admin.kernel(Command::PinUrl { id }).await?;
     }
     console.admin.kernel(Command::KeepUrls).await?;
+    eprintln!("{}", lost_urls::MAY_BE_MORE);
     console.output.done("Clients are served again.")
 }
 

@@ -191,6 +191,9 @@ impl Survey {
             self.problems.retain(|problem| problem.text != URLS_SUSPENDED);
             self.add(Severity::Critical, URLS_SUSPENDED.into());
         }
+        if let Some(text) = crate::lost_urls::warning(status.lost_urls) {
+            self.add(Severity::Warning, text);
+        }
         if let Some(peer) = status.disputed_by.filter(|_| status.mode == Mode::Running) {
             let name = operator.name(peer);
             let text = format!(

@@ -168,7 +168,8 @@ impl Restore {
         }
         eprintln!(
             "Unless each copy still has its own urls.revoked, the kernel will refuse clients until `vatkeep url keep`.\n\
-             `vatkeep check` says so once it runs."
+             `vatkeep check` says so once it runs. A URL that was given after the backup is lost, even a pinned one: see\n\
+             `vatkeep url lost`."
         );
         if self.new_incarnation {
             eprintln!("Restored.");

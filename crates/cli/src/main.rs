@@ -17,6 +17,7 @@ mod files;
 mod kernel;
 mod keys;
 mod layout;
+mod lost_urls;
 mod members;
 mod moving;
 mod network;

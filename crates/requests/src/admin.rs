@@ -138,6 +138,10 @@ pub enum Command {
     KeepUrls,
     /// [`Answer::Holders`]: the members that hold this object of ours.
     Holders { object: u64 },
+    /// [`Answer::LostUrls`]: the pinned URLs that a restore is known to have lost.
+    LostUrls { paging: Paging },
+    /// [`Answer::Done`]: ends those for good, unless there are not as many as were `seen`.
+    DismissLostUrls { seen: u64 },
 }
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
@@ -168,6 +172,7 @@ pub enum Answer {
     KeyedUrls(Page<UrlId>),
     Sources(Page<(UrlId, UrlId)>),
     Holders(Vec<KernelId>),
+    LostUrls(Page<UrlId>),
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -233,6 +238,17 @@ pub struct Status {
     /// Clients' requests are being refused, because more come than the kernel can run.
     #[serde(default)]
     pub is_overloaded: bool,
+    #[serde(default)]
+    pub lost_urls: LostUrls,
+}
+
+/// The pinned URLs that restores have lost, since the last [`Command::DismissLostUrls`].
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub struct LostUrls {
+    /// Those that [`Command::LostUrls`] names.
+    pub count: u64,
+    /// A restore had no whole list of the pins.
+    pub may_be_more: bool,
 }
 
 /// Where the time of the kernel's thread went.

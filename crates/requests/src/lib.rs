@@ -10,7 +10,7 @@ pub use record::without_secrets;
 mod waits;
 
 use serde::{Deserialize, Serialize};
-use vatkeep_abi::{Code, Rejection};
+use vatkeep_abi::{Code, Rejection, Time};
 use vatkeep_wire::Token;
 
 use crate::admin::{AdminError, Answer, Command};
@@ -74,6 +74,16 @@ pub enum Refusal {
         "no such URL: it never existed, belongs to another kernel, its lease has ended, or it was revoked long ago"
     )]
     UnknownUrl,
+    /// In place of [`Refusal::UnknownUrl`], once the kernel has been restored. `from` is unknown if it had no backup, or
+    /// that does not say.
+    #[error(
+        "no such URL: this kernel was last restored at {}, and may lack any URL given since {}, even a pinned one. If that \
+         is so of this URL, or of one in the arguments, ask whoever gave it for a new one. Otherwise it never existed, \
+         belongs to another kernel, its lease has ended, or it was revoked long ago",
+        date(*at),
+        from.map_or_else(|| "its backup, if it had one".into(), date)
+    )]
+    UrlMayBeLost { from: Option<Time>, at: Time },
     #[error("this URL was revoked")]
     UrlRevoked,
     #[error("no call has this idempotency key")]
@@ -100,6 +110,11 @@ pub enum Refusal {
     /// The kernel was fenced after it had admitted the call. The call may have run.
     #[error("{0}")]
     InDoubt(String),
+}
+
+fn date(time: Time) -> String {
+    let instant = i64::try_from(time.0).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    format!("{:.0}", instant.unwrap_or(jiff::Timestamp::MAX))
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]

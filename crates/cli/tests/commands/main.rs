@@ -19,6 +19,7 @@ mod fixtures;
 mod governors;
 mod lives;
 mod local;
+mod lost_urls;
 mod money;
 mod network_file;
 mod operators;

@@ -9,7 +9,7 @@ use vatkeep_local::{Network, Options, Slot};
 use crate::harness::{At, Workshop, World, eventually_within};
 use crate::remote::{Person, configure, open_port};
 
-async fn create(shop: &mut Workshop) -> (Network, At, [SocketAddr; 1]) {
+pub async fn create(shop: &mut Workshop) -> (Network, At, [SocketAddr; 1]) {
     let network = Network::create(Options { kernels: 1, copies: 1, ..World::options() }).unwrap();
     let at = At(network.dir(network.slots()[0]));
     let port = [open_port(shop, &at)];
@@ -18,26 +18,36 @@ async fn create(shop: &mut Workshop) -> (Network, At, [SocketAddr; 1]) {
     (network, at, port)
 }
 
-async fn lose_and_restore(network: &Network, at: &At, backup: &str) {
+/// With the one that leads, and one that follows.
+pub async fn three_copies() -> (Network, At, Slot) {
+    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
+    network.start_all().await.unwrap();
+    let leader = network.ready(0).await.unwrap();
+    let first = At(network.dir(leader));
+    first.ok("copies status --wait").await;
+    (network, first, Slot { kernel: 0, copy: (leader.copy + 1) % 3 })
+}
+
+pub async fn lose_and_restore(network: &Network, at: &At, backup: &str) {
     network.slots().into_iter().for_each(|slot| network.wipe(slot).unwrap());
     at.ok(format_args!("restore {backup} --yes")).await;
 }
 
-async fn restore(network: &Network, at: &At, backup: &str) {
+pub async fn restore(network: &Network, at: &At, backup: &str) {
     at.run("stop").await;
     lose_and_restore(network, at, backup).await;
     network.start_all().await.unwrap();
 }
 
-async fn reader(at: &At, ledger: &str) -> String {
+pub async fn reader(at: &At, ledger: &str) -> String {
     at.call(format_args!("{ledger} reader")).await["$ref"].as_str().unwrap().into()
 }
 
-fn id(url: &str) -> String {
+pub fn id(url: &str) -> String {
     vatkeep_kernel::admin::UrlId::of(url.parse::<vatkeep_client::Ref>().unwrap().0).to_string()
 }
 
-async fn until_listed(at: &At, text: &str) {
+pub async fn until_listed(at: &At, text: &str) {
     let list = at.0.join("urls.revoked");
     eventually_within(20, async || fs::read_to_string(&list).is_ok_and(|it| it.contains(text))).await;
 }
@@ -177,18 +187,14 @@ async fn a_restored_copy_that_serves_beside_a_new_one_suspends_urls() {
 }
 
 async fn restore_at_a_copy_that_was_away(serves_in_a_pair: bool) {
-    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
-    network.start_all().await.unwrap();
-    let leader = network.ready(0).await.unwrap();
-    let away = Slot { kernel: 0, copy: (leader.copy + 1) % 3 };
-    let (first, at) = (At(network.dir(leader)), At(network.dir(away)));
-    first.ok("copies status --wait").await;
+    let (network, first, away) = three_copies().await;
+    let at = At(network.dir(away));
     let root = first.ok("vat deploy ledger example:ledger").await;
     let backup = format!("{:?}", network.root().join("saved"));
     first.ok(format_args!("backup {backup}")).await;
     network.kill(away);
     first.ok(format_args!("url revoke {root} --yes")).await;
-    until_listed(&first, &id(&root)).await;
+    until_listed(&first, "revoked").await;
     lose_and_restore(&network, &at, &format!("{backup} --new-incarnation")).await;
     network.start(away).unwrap();
     eventually_within(30, async || at.run("copies status").await.out.contains("COPY")).await;
@@ -241,7 +247,7 @@ async fn a_revocation_that_could_not_be_listed_is_listed_later_even_after_a_cras
         if crashes {
             network.start_all().await.unwrap();
         }
-        until_listed(&at, "url:").await;
+        until_listed(&at, if crashes { "live" } else { "revoked" }).await;
         restore(&network, &at, "saved").await;
         at.ok("url keep --yes").await;
         at.refuses(format_args!("url pin {revoked}"), "UrlRevoked").await;

@@ -81,6 +81,10 @@ pub(super) fn under_key(outcome: ClientOutcome) -> Reply {
 impl ClientStep<'_> {
     /// Every result comes by [`Self::reply_to_all`] or [`Self::with_new_urls`], which keep to the bound.
     pub(super) fn reply(&mut self, id: RequestId, reply: Reply) {
+        let reply = match reply {
+            Reply::Refused(Refusal::UnknownUrl) => Reply::Refused(self.unknown_url()),
+            reply => reply,
+        };
         self.clients.deeds.take_operator(id);
         if self.clients.waiters.close(id) {
             let (bytes, leaving) = (reply_bytes(&reply), &mut self.clients.leaving);

@@ -25,7 +25,15 @@ impl ClientStep<'_> {
         let lease = (!pinned).then(|| self.expire_after(self.limits.lease_ms, Timer::Lease(token)));
         self.db.urls.create(token, Url { target: Some(target), lease });
         self.graph.hold(target, By::Root);
+        if pinned {
+            self.clients.url_news.borrow_mut().pinned.push(UrlId::of(token));
+        }
         token
+    }
+
+    /// What a client is told of a token that has no row.
+    pub(super) fn unknown_url(&self) -> Refusal {
+        self.past.last_loss().map_or(Refusal::UnknownUrl, |(from, at)| Refusal::UrlMayBeLost { from, at })
     }
 
     pub(crate) fn pin(&mut self, token: Token) -> Result<Slot, Refusal> {

@@ -28,12 +28,15 @@ impl HistoryStep<'_> {
         // This store may itself lack keys, from a restore shortly before.
         let earlier = Past::new(self.own).restored(uptime_ms);
         let saved_at = earlier.map_or(found.saved_at, |earlier| earlier.from.min(found.saved_at));
+        let is_first = self.own.is_first();
         let rows = &mut self.own.db.history;
         rows.put(LAST_ID, found.last_id);
+        if !is_first {
+            rows.put(RESTORED_AT, self.clock.now.wall.0);
+        }
         if found.last_id > 0 {
             rows.put(PAIRS, self.peers.pairs.len() as u64);
             rows.put(SAVED_AT, saved_at.0);
-            rows.put(RESTORED_AT, self.clock.now.wall.0);
             rows.put(KEYS_LAST_UNTIL, uptime_ms.saturating_add(found.outcome_retention_ms));
         }
     }
@@ -48,6 +51,12 @@ impl Past<'_> {
     /// If so, and the pair has not ended, its peer has confirmed that it saw nothing of a lost history.
     pub fn backup_had(self, pair: PairId) -> bool {
         self.row(PAIRS).is_some_and(|count| u64::from(pair.0) < count)
+    }
+
+    /// The last restore or empty start, however long ago: the time of its backup if that is known, and its own.
+    pub fn last_loss(self) -> Option<(Option<Time>, Time)> {
+        let from = self.row(SAVED_AT).filter(|ms| *ms > 0).map(Time);
+        Some((from, Time(self.row(RESTORED_AT)?)))
     }
 
     /// The last restore, for as long as the lost history would still have known any of its keys.

@@ -6,6 +6,7 @@ mod audit;
 mod closing;
 mod deploy;
 mod listings;
+mod lost_urls;
 
 mod old_code;
 mod rebuild;
@@ -208,6 +209,7 @@ impl Kernel {
             Command::Head => Answer::Head(self.operator.db.head.get(&0).cloned().unwrap_or_default()),
             Command::Urls { paging } => Answer::Urls(self.survey().list_urls(paging)),
             Command::KeyedUrls { paging } => Answer::KeyedUrls(self.survey().list_keyed_urls(paging)),
+            Command::LostUrls { paging } => Answer::LostUrls(self.list_lost_urls(paging)),
             Command::Sources { paging } => {
                 let limit = (paging.limit as usize).clamp(1, listings::MAX_PAGE_ROWS);
                 Answer::Sources(self.clients.sources(paging.from, limit))
@@ -287,6 +289,7 @@ impl Kernel {
                 self.keep_urls();
                 Answer::Done
             }
+            Command::DismissLostUrls { seen } => self.dismiss_lost_urls(seen).map(|()| Answer::Done)?,
             Command::RetryCall { id } => self.retry_call(CallId(id))?,
             Command::CancelCall { id } => self.cancel_call(CallId(id))?,
             Command::Share { url } => Answer::Name(self.share(url)?),
@@ -439,6 +442,7 @@ impl Kernel {
         Status {
             to_rebuild,
             are_urls_suspended,
+            lost_urls: self.lost_urls(),
             is_overloaded: self.door_level().is_some(),
             ..self.survey().status(drained_per_s, alarms, audit, is_stalled)
         }

@@ -76,6 +76,7 @@ impl Survey<'_> {
             disputed_by: self.history.dispute().map(|(peer, _)| peer),
             thread: self.scheduler.gauge.load.clone(),
             is_overloaded: false,
+            lost_urls: Default::default(),
         }
     }
 

@@ -43,6 +43,9 @@ impl crate::Kernel {
     }
 
     pub(super) fn url_with_id(&mut self, id: UrlId) -> Result<Token, AdminError> {
+        if self.is_url_lost(id) {
+            return refuse(format!("a restore has lost {id}; see `vatkeep url lost`"));
+        }
         let found = self.survey().find_url(id);
         found.map_or_else(|| refuse(format!("no URL has the ID {id}; see `vatkeep url list`")), Ok)
     }
@@ -72,13 +75,6 @@ impl crate::Kernel {
         for urls in Vec::from_iter(urls).chunks(IDS_IN_A_LINE) {
             let urls = String::from_iter(urls.iter().map(|id| format!("{id} ")));
             self.record(Deed { by: by.into(), what: format!("{SHOWN}{urls}before a restore") });
-        }
-    }
-
-    /// For a store that may be from before that URL was pinned. It may wait for the disk.
-    pub fn recall_pin(&mut self, id: UrlId) {
-        if let Some(token) = self.survey().find_url(id) {
-            let _revoked = self.with_clients(|clients| clients.cancel_lease(token));
         }
     }
 

@@ -28,7 +28,7 @@ use crate::{
 pub(crate) struct Memory {
     revoked: Vec<UrlId>,
     ended: Vec<UrlId>,
-    pinned: Vec<UrlId>,
+    pinned: BTreeSet<UrlId>,
     sources: BTreeSet<UrlId>,
     kept: BTreeSet<UrlId>,
     shown: BTreeMap<String, BTreeSet<UrlId>>,
@@ -69,10 +69,12 @@ impl Memory {
     }
 
     pub fn tell(self, kernel: &mut Kernel) {
+        // First, since a URL that ends below would look lost.
+        let taken_back = BTreeSet::from_iter(self.revoked.iter().chain(&self.ended).copied());
+        kernel.recall_pins(&self.pinned, &taken_back);
         self.revoked.into_iter().for_each(|id| kernel.recall_revocation(id));
         self.ended.into_iter().for_each(|id| kernel.recall_end(id));
         kernel.recall_ended_sources(&self.sources, &self.kept);
-        self.pinned.into_iter().for_each(|id| kernel.recall_pin(id));
         self.shown.into_iter().for_each(|(to, urls)| kernel.recall_showing(&to, urls, &self.sources));
         self.shared.into_iter().for_each(|(by, it)| kernel.recall_sharing(by, it, &self.closings));
         self.closings.into_iter().for_each(|closing| kernel.recall_closing(closing));
@@ -110,6 +112,11 @@ impl Shared {
             kernel.suspend_urls(&format!(
                 "a {FILE} of the time after the backup is lost, is a copy, or is not whole"
             ));
+        }
+        // An empty store has no boots by which to tell whether the lists are whole.
+        let is_emptied = history.is_empty() && kernel.status().is_reincarnated;
+        if is_emptied || kernel.are_urls_suspended() {
+            kernel.doubt_lost_urls();
         }
         let (mut later, mut is_kept) = (BTreeSet::new(), false);
         for_each(&self.dir, |line| match line {

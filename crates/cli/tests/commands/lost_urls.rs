@@ -1,0 +1,156 @@
+//! A URL that was given after the backup is lost. Its holder and the operator are told so.
+
+use std::fs;
+
+use crate::harness::{At, Workshop};
+use crate::revocations::{create, id, lose_and_restore, reader, restore, three_copies, until_listed};
+
+async fn pinned_reader(at: &At) -> String {
+    let url = reader(at, "ledger").await;
+    at.ok(format_args!("url pin {url}")).await;
+    url
+}
+
+async fn lost(at: &At) -> Vec<String> {
+    at.rows("url lost").await.iter().map(|row| row["id"].as_str().unwrap().into()).collect()
+}
+
+fn time_after(text: &str, words: &str) -> i64 {
+    let date = text.split_once(words).unwrap().1.split(',').next().unwrap();
+    date.parse::<jiff::Timestamp>().unwrap().as_second()
+}
+
+#[tokio::test]
+async fn the_holder_of_a_lost_url_is_told_of_the_restore_and_what_to_do() {
+    let mut shop = Workshop::new();
+    let began = jiff::Timestamp::now().as_second();
+    let (network, at, _) = create(&mut shop).await;
+    let stranger = at.run(format_args!("call {} summary", "ab".repeat(16))).await.err;
+    assert!(stranger.contains("UnknownUrl") && !stranger.contains("restored"), "{stranger}");
+    at.ok("backup saved").await;
+    let saved = jiff::Timestamp::now().as_second();
+    let url = pinned_reader(&at).await;
+    restore(&network, &at, "saved").await;
+    at.ok("stop").await;
+    network.start_all().await.unwrap();
+
+    let as_argument = format!(r#"call ledger revoke_reader '{{"$ref":"{url}"}}'"#);
+    for line in [format!("call {url} summary --read"), format!("url pin {url}"), as_argument] {
+        let told = at.run(&line).await.err;
+        assert!(told.contains("UnknownUrl") && told.contains("ask whoever gave it for a new one"), "{told}");
+        assert!((began..=saved).contains(&time_after(&told, "given since ")), "{told}");
+        assert!(time_after(&told, "restored at ") >= saved, "{told}");
+    }
+}
+
+#[tokio::test]
+async fn the_operator_is_told_just_which_pinned_urls_were_lost_until_they_are_dismissed() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    let (kept, pinned_later) = (pinned_reader(&at).await, reader(&at, "ledger").await);
+    at.ok("backup older").await;
+    at.ok(format_args!("url pin {pinned_later}")).await;
+    let (made, revoked) = (pinned_reader(&at).await, pinned_reader(&at).await);
+    let root = at.ok("vat deploy other example:ledger").await;
+    let _leased = reader(&at, "ledger").await;
+    at.ok(format_args!("url revoke {revoked} --yes")).await;
+    at.ok("backup newer").await;
+    let mut expected = [id(&made), id(&root)];
+    expected.sort();
+
+    restore(&network, &at, "older").await;
+    at.ok("backup told").await;
+    for backup in ["told", "older"] {
+        assert_eq!(lost(&at).await, expected);
+        restore(&network, &at, backup).await;
+    }
+    assert!(at.run("check").await.out.contains("WARNING: a restore has lost 2 of the pinned URLs"));
+    let listing = at.run("url lost").await;
+    assert!(listing.out.contains(&format!(" {}", &made.rsplit('/').next().unwrap()[..6])), "{listing:?}");
+    assert!(!listing.err.contains("No whole"), "{listing:?}");
+    let rest = at.rows(format_args!("url lost --from {}", u64_of(&expected[0]) + 1)).await;
+    assert_eq!(Vec::from_iter(rest.iter().map(|row| &row["id"])), [&expected[1]]);
+    at.refuses(format_args!("url pin {}", id(&made)), "a restore has lost").await;
+
+    at.refuses("url dismiss", "--yes").await;
+    at.ok("url dismiss --yes").await;
+    for backup in ["older", "told", "newer"] {
+        assert!(!at.run("check").await.out.contains("pinned URLs"));
+        restore(&network, &at, backup).await;
+        assert!(lost(&at).await.is_empty(), "{backup}");
+        at.refuses(format_args!("url pin {made}"), "UnknownUrl").await;
+        at.ok(format_args!("url pin {kept}")).await;
+    }
+}
+
+fn u64_of(id: &str) -> u64 {
+    id.parse::<vatkeep_kernel::admin::UrlId>().unwrap().0
+}
+
+#[tokio::test]
+async fn a_later_backup_that_has_a_lost_url_gives_it_back() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    at.ok("backup older").await;
+    let made = pinned_reader(&at).await;
+    at.ok("backup newer").await;
+    restore(&network, &at, "older").await;
+    assert_eq!(lost(&at).await, [id(&made)]);
+    restore(&network, &at, "newer").await;
+    assert!(lost(&at).await.is_empty());
+    at.ok(format_args!("url pin {made}")).await;
+}
+
+#[tokio::test]
+async fn with_no_whole_list_the_operator_is_told_that_others_may_be_lost() {
+    for is_copy_saved in [false, true] {
+        let mut shop = Workshop::new();
+        let (network, at, _) = create(&mut shop).await;
+        at.ok("backup saved").await;
+        let listed = pinned_reader(&at).await;
+        let (list, copy) = (at.0.join("urls.revoked"), at.0.join("copy"));
+        fs::copy(&list, &copy).unwrap();
+        pinned_reader(&at).await;
+        at.ok("stop").await;
+        if is_copy_saved { fs::rename(&copy, &list) } else { fs::remove_file(&list) }.unwrap();
+        restore(&network, &at, "saved").await;
+
+        for line in ["url keep --yes", "url lost"] {
+            assert!(at.run(line).await.err.contains("its holder needs a new one"), "{line}");
+        }
+        assert_eq!(lost(&at).await, Vec::from_iter(is_copy_saved.then(|| id(&listed))));
+        assert_eq!(at.run("check").await.out.contains("lost at least 1 of"), is_copy_saved);
+        at.ok("url dismiss --yes").await;
+        assert_eq!(at.ok("url dismiss").await, "No pinned URL is known to be lost.");
+    }
+}
+
+#[tokio::test]
+async fn a_kernel_that_begins_again_with_no_backup_says_that_its_urls_are_lost() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    let root = at.ok("vat url ledger").await;
+    network.wipe(network.slots()[0]).unwrap();
+    at.ok("incarnation new --yes").await;
+    network.start_all().await.unwrap();
+
+    at.refuses(format_args!("call {root} summary"), "since its backup, if it had one").await;
+    assert_eq!(lost(&at).await, [id(&root)]);
+    assert!(at.run("check").await.out.contains("lost at least 1 of"));
+}
+
+#[tokio::test]
+async fn a_lost_url_that_only_other_copies_list_is_named() {
+    let (network, first, away) = three_copies().await;
+    let at = At(network.dir(away));
+    first.ok("vat deploy ledger example:ledger").await;
+    let backup = format!("{:?}", network.root().join("saved"));
+    first.ok(format_args!("backup {backup}")).await;
+    network.kill(away);
+    let made = pinned_reader(&first).await;
+    until_listed(&first, &id(&made)).await;
+    lose_and_restore(&network, &at, &format!("{backup} --new-incarnation")).await;
+    network.start_all().await.unwrap();
+
+    assert_eq!(lost(&at).await, [id(&made)]);
+}
