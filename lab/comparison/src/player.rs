@@ -132,6 +132,10 @@ impl Player<'_> {
         if let Some(&vat) = self.upgrades.get(self.upgraded) {
             self.network.upgrade(vat);
             self.upgraded += 1;
+            // A bank of 0.7.0 stops at a line that its upgraded ledger has recovered.
+            if matches!(vat, Vat::Ledger(_)) {
+                self.upgrade_next();
+            }
         }
     }
 

@@ -47,10 +47,8 @@ impl Vat {
 
     /// In the order of the changelog's upgrade.
     pub fn shipped() -> impl Iterator<Item = Self> {
-        let banks = || 0..BANKS.len();
-        let escrows = [Self::Escrow, Self::Spare, Self::Hub];
-        let parties = banks().map(Self::Ledger).chain(escrows);
-        [Self::Directory].into_iter().chain(parties).chain(banks().map(Self::Bank))
+        let members = (0..BANKS.len()).flat_map(|bank| [Self::Ledger(bank), Self::Bank(bank)]);
+        [Self::Directory, Self::Escrow, Self::Spare, Self::Hub].into_iter().chain(members)
     }
 }
 
