@@ -42,7 +42,7 @@ export class Client {
     { timeoutMs = 90_000, tls, traceparent }: ClientOptions = {},
   ) {
     const leader = new Leader([addresses].flat(), tls);
-    this.#route = { leader, refused: new Room(5), evicted: new Room(50) };
+    this.#route = { leader, refused: new Room(5) };
     this.#timeoutMs = timeoutMs;
     this.#traceparent = traceparent;
   }
@@ -113,16 +113,21 @@ export class Client {
   async #request<T>(
     op: string,
     target: Ref,
-    line: { method?: string; args?: unknown[]; key?: string; wait?: boolean },
+    { args, ...line }: { method?: string; args?: unknown[]; key?: string; wait?: boolean },
     isKeyGiven: boolean,
   ): Promise<T> {
     if (!(target instanceof Ref))
       throw new TypeError("a request's target is a `Ref`, as from `new Ref(url)`");
     const traceparent = op === "call" ? this.#traceparent?.() : undefined;
-    const fields = encode({ op, ref: target.token, ...line, ...(traceparent && { traceparent }) }).slice(
-      1,
-      -1,
-    );
+    // The arguments come last, so that a refusal need not read them.
+    const whole = encode({
+      op,
+      ref: target.token,
+      ...line,
+      ...(traceparent && { traceparent }),
+      ...(args && { args }),
+    });
+    const fields = whole.slice(1, -1);
     const tries = new Tries({ fields, key: line.key, isKeyGiven, isLookUp: op === "outcome" }, this.#route);
     if (this.#isClosed) throw tries.judge(CLOSED);
     if (Buffer.byteLength(fields) > MAX_REQUEST_BYTES) {
@@ -137,7 +142,7 @@ export class Client {
     } finally {
       clearInterval(timer);
       this.#open.delete(tries);
-      if (!this.#route.refused.admit()) this.#route.evicted.admit();
+      this.#route.refused.admit();
     }
   }
 

@@ -1,13 +1,14 @@
 /**
  * One stream to one copy, with no retries. Every request that is not cancelled gets exactly one answer.
- * When the stream ends, those still open fail as in doubt.
+ * When the stream ends, those still open fail as in doubt, unless they were still held.
  */
 
 import type { Stream } from "./dial.js";
 import { unsent, type Failure } from "./errors.js";
+import { Holding, MARK_ID } from "./holding.js";
 import { decode } from "./values.js";
 
-const MAX_UNSENT_LENGTH = 64 << 20;
+const SHED = unsent("Busy", "the kernel is not reading requests as fast as they are made", true);
 /** While requests are open and nothing arrives, the gateway is pinged this often. */
 const PING_MS = 100;
 /** A stream that brings no answer and no pulse for this long is doubted, and then given up. */
@@ -19,6 +20,8 @@ export interface Answer {
   result?: unknown;
   pending?: boolean;
   error?: Failure;
+  /** The kernel was restored lately, and may have lost an earlier try under this key. */
+  restored?: unknown;
 }
 
 export class Connection {
@@ -26,6 +29,7 @@ export class Connection {
   /** It has been silent for long enough to look for another way to the leader. */
   isDoubted = false;
   readonly #open = new Map<number, (answer: Answer) => void>();
+  readonly #holding = new Holding((id, fields) => this.#write(id, fields));
   #lastId = 0;
   #unsent = "";
   #unread = "";
@@ -47,19 +51,19 @@ export class Connection {
     const id = ++this.#lastId;
     if (this.isClosed) {
       answer({ error: unsent("Unavailable", "the connection has closed", true) });
-    } else if (this.#unsent.length + this.stream.socket.writableLength > MAX_UNSENT_LENGTH) {
-      answer({ error: unsent("Unavailable", "requests are made faster than the kernel reads them", true) });
     } else {
       this.#open.set(id, answer);
       this.#pinger ??= setInterval(() => this.#ping(), PING_MS).unref();
-      this.#write(id, fields);
+      this.#holding.offer(id, fields);
     }
     return id;
   }
 
-  /** Stops waiting for a request. Its call carries on. */
-  cancel(id: number): void {
-    if (this.#open.delete(id)) this.#write(id, '"op":"cancel"');
+  /** Stops waiting for a request. Its call carries on, unless this returns that it was never written. */
+  cancel(id: number): boolean {
+    const wasHeld = this.#holding.withdraw(id);
+    if (this.#open.delete(id) && !wasHeld) this.#write(id, '"op":"cancel"');
+    return wasHeld;
   }
 
   close(why: string): void {
@@ -69,7 +73,8 @@ export class Connection {
     this.stream.reset();
     const message = `no answer came from ${this.stream.address}: ${why}`;
     const error: Failure = { code: "Interrupted", effect: "in_doubt", message, retry: true };
-    this.#open.forEach((answer) => answer({ error }));
+    const held = unsent("Unavailable", message, true);
+    this.#open.forEach((answer, id) => answer({ error: this.#holding.withdraw(id) ? held : error }));
     this.#open.clear();
   }
 
@@ -97,9 +102,14 @@ export class Connection {
         return this.close(`it sent a malformed line: ${String(error)}`);
       }
       if (answer.id === undefined) return this.close(String(answer.error?.message));
-      this.#open.get(answer.id)?.(answer);
-      this.#open.delete(answer.id);
+      if (answer.id === MARK_ID) this.#holding.release().forEach((id) => this.#pass(id, { error: SHED }));
+      else this.#pass(answer.id, answer);
     }
+  }
+
+  #pass(id: number, answer: Answer): void {
+    this.#open.get(id)?.(answer);
+    this.#open.delete(id);
   }
 
   #ping(): void {
@@ -110,6 +120,7 @@ export class Connection {
     }
     if (this.#silentMs > DEAD_MS) return this.close(`it has been silent for ${this.#silentMs / 1000} s`);
     this.isDoubted = this.#silentMs > DOUBTED_MS;
+    this.#holding.tick();
     if (this.#silentMs > 0) this.#write(0, '"op":"ping"');
     this.#silentMs += PING_MS;
   }

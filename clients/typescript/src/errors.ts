@@ -12,6 +12,8 @@ export interface Failure {
   data?: unknown;
   state_lost?: boolean;
   leader?: string;
+  /** The library's own word, since the try was never written. */
+  isUnsent?: true;
 }
 
 export class VatkeepError extends Error {
@@ -46,7 +48,7 @@ export class OutcomeUnknown extends VatkeepError {}
 
 /** A try that changed nothing. */
 export function unsent(code: string, message: string, retry: boolean): Failure {
-  return { code, effect: "did_not_run", message, retry };
+  return { code, effect: "did_not_run", message, retry, isUnsent: true };
 }
 
 /** Whether a kernel could have said this. A proxy's page says nothing of a call. */
@@ -70,7 +72,7 @@ export function isOutcome(failure: Failure): boolean {
 
 /** Such a try changed nothing, but an earlier one may have. */
 export function isTurnedAway(failure: Failure): boolean {
-  return TURNED_AWAY.has(failure.code);
+  return failure.isUnsent ?? TURNED_AWAY.has(failure.code);
 }
 
 export function isBackpressure(failure: Failure): boolean {

@@ -1,6 +1,6 @@
 /**
- * The calls that the kernel had no room for. Each waits for another of the client's calls to end, which is
- * the sign of room. So retries come no faster than answers do, plus a trickle.
+ * The calls that the kernel had no room for, or that were shed. Each waits for another of the client's calls
+ * to end, which is the sign of room. So retries come no faster than answers do, plus a trickle.
  */
 export class Room {
   readonly #waiting = new Set<() => void>();

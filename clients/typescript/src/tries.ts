@@ -3,7 +3,8 @@
  *
  * It is `Refused` only if no try under its key ran, an earlier process's included. So a key that the caller
  * chose needs the kernel's word for it. Once a try may have run, even an outcome that says "did not run" is
- * in doubt, since a kernel that was restored meanwhile takes a retry for a first try.
+ * in doubt, since a kernel that was restored meanwhile takes a retry for a first try. A kernel that was
+ * restored lately cannot speak for a key that the caller chose.
  */
 
 import { Connection, type Answer } from "./connection.js";
@@ -28,13 +29,13 @@ export interface Request {
 export interface Route {
   leader: Leader;
   refused: Room;
-  /** These carry on meanwhile, and each try evicts another. */
-  evicted: Room;
 }
 
 export class Tries {
   /** One of these tries may have been admitted. */
   #isDoubted = false;
+  /** A restore may have lost an earlier process's try. */
+  #mayBeLost = false;
   #stopped: Failure | undefined;
   #interrupt: (() => void) | undefined;
 
@@ -52,14 +53,17 @@ export class Tries {
     const { leader } = this.route;
     for (let backoffMs = FIRST_BACKOFF_MS; ; backoffMs *= 2) {
       const connection = leader.connection ?? (await this.#find());
+      let wasHeld = false;
       const answer = await this.#until<Answer>((wake) => {
         const id = connection.send(this.request.fields, wake);
-        return () => connection.cancel(id);
+        return () => (wasHeld = connection.cancel(id));
       });
+      if (wasHeld) throw this.judge(this.#stopped!);
       if (!answer) throw new OutcomeUnknown(this.#stopped!, "in_doubt", this.request.key);
       const failure = answer.error;
       if (!failure) return answer;
       this.#isDoubted ||= failure.effect !== "did_not_run" && !isTurnedAway(failure);
+      this.#mayBeLost ||= this.request.isKeyGiven && answer.restored !== undefined;
       if (!failure.retry || this.#foundRefusal(failure)) throw this.judge(failure);
       backoffMs = Math.min(backoffMs, isBackpressure(failure) ? LAST_BUSY_BACKOFF_MS : LAST_BACKOFF_MS);
       await this.#backOff(failure, backoffMs * (0.5 + Math.random()));
@@ -71,18 +75,20 @@ export class Tries {
   judge(failure: Failure): VatkeepError {
     const { key, isKeyGiven, isLookUp } = this.request;
     if (isOutcome(failure)) {
-      const mayBeForgotten = this.#isDoubted && !isLookUp && failure.effect === "did_not_run";
-      return new Rejected(failure, mayBeForgotten ? "in_doubt" : failure.effect, key);
+      const mayBeForgotten = this.#mayBeLost || (this.#isDoubted && !isLookUp);
+      const effect = mayBeForgotten && failure.effect === "did_not_run" ? "in_doubt" : failure.effect;
+      return new Rejected(failure, effect, key);
     }
     const isUnsure = this.#isDoubted || isLookUp || (isKeyGiven && isTurnedAway(failure));
-    return isUnsure && !this.#foundRefusal(failure)
+    return this.#mayBeLost || (isUnsure && !this.#foundRefusal(failure))
       ? new OutcomeUnknown(failure, "in_doubt", key)
       : new Refused(failure, "did_not_run", key);
   }
 
   /** Whether a look-up has found that backpressure turned its call back. */
   #foundRefusal(failure: Failure): boolean {
-    return this.request.isLookUp && isBackpressure(failure) && failure.effect === "did_not_run";
+    const isRefusal = isBackpressure(failure) && failure.effect === "did_not_run";
+    return this.request.isLookUp && isRefusal && !failure.isUnsent;
   }
 
   async #find(): Promise<Connection> {
@@ -100,8 +106,7 @@ export class Tries {
       const timer = setTimeout(wake, pauseMs);
       return () => clearTimeout(timer);
     });
-    const room = failure.effect === "in_doubt" ? this.route.evicted : this.route.refused;
-    if (isBackpressure(failure)) await this.#until<void>((wake) => room.wait(wake));
+    if (isBackpressure(failure)) await this.#until<void>((wake) => this.route.refused.wait(wake));
   }
 
   /** Gives `undefined` once stopped. `begin` returns how to give its wait up. */

@@ -60,11 +60,12 @@ pub struct RequestLine<'a> {
     /// With [`Op::Outcome`]: answer only once it has settled.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wait: bool,
-    #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
-    pub args: Option<&'a RawValue>,
     /// As the HTTP header of that name.
     #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
     pub traceparent: Option<Text<'a>>,
+    /// Last, so that a refusal need not read it.
+    #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
+    pub args: Option<&'a RawValue>,
 }
 
 /// A string that is borrowed from the line unless it has escapes. (`serde` never borrows an `Option<Cow>`.)
@@ -92,6 +93,8 @@ pub struct AnswerLine {
     pub error: Option<Error>,
     #[serde(default)]
     pub pending: bool,
+    /// The kernel was restored lately, and may have lost an earlier try under this key.
+    pub restored: Option<serde::de::IgnoredAny>,
 }
 
 fn even_if_null<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Json>, D::Error> {

@@ -3,16 +3,18 @@
 //! An error says "did not run" only if that holds for every try under the key, an earlier process's included. So a
 //! key that the caller chose needs the kernel's word for it. And once one try here may have been admitted, any later
 //! failure that is not the call's own outcome is in doubt. So is an outcome that says "did not run", since a kernel that was
-//! restored meanwhile takes a retry for a first try.
+//! restored meanwhile takes a retry for a first try. A kernel that was restored lately cannot speak for a key
+//! that the caller chose.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 use vatkeep_api::{Code, Effect, Error, Json, Ref};
 
 use crate::{
-    Address, Connection, Reply, Request, Trust,
+    Address, Answer, Connection, Reply, Request, Trust,
+    connection::Failure,
     leader::Leader,
     retries::{Backoff, Refused},
 };
@@ -184,24 +186,27 @@ impl Client {
     }
 
     async fn insist(&self, request: &Request, key: Key) -> Result<Reply, Error> {
-        let mut tries = Tries { doubted: request.is_look_up(), waiting: false, last: None };
+        let mut tries = Tries { doubted: request.is_look_up(), may_be_lost: false, open: None, last: None };
         let retrying = self.retry(request, key, &mut tries);
         let ended = match self.timeout {
             Some(limit) => timeout(limit, retrying).await.ok(),
             None => Some(retrying.await),
         };
         self.refused.call_ended();
+        let is_waiting = tries.open.take().is_some_and(|mut answer| !answer.give_up());
         let error = match ended {
             Some(Ok(reply)) => return Ok(reply),
+            Some(Err(error)) if tries.may_be_lost && error.effect == Effect::DidNotRun => error.in_doubt(),
             Some(Err(error)) if request.found_refusal(&error) => return Err(error),
             Some(Err(error)) => error,
-            None => tries.last.take().filter(|_| !tries.waiting).unwrap_or_else(|| {
+            None => tries.last.take().filter(|_| !is_waiting).unwrap_or_else(|| {
                 let why = format!("no outcome within {:?}", self.timeout.unwrap_or_default());
                 request.not_sent(Error::refused(Code::TimedOut, why))
             }),
         };
         let may_be_forgotten = !request.is_look_up() && error.effect == Effect::DidNotRun;
-        let is_unsure = (tries.doubted || tries.waiting) && (may_be_forgotten || !error.is_outcome());
+        let is_unsure =
+            (tries.doubted || tries.may_be_lost || is_waiting) && (may_be_forgotten || !error.is_outcome());
         Err(match key {
             _ if is_unsure => error.in_doubt(),
             Key::Fresh if !error.is_outcome() => Error { effect: Effect::DidNotRun, ..error },
@@ -216,12 +221,15 @@ impl Client {
         loop {
             let error = match self.connection().await {
                 Ok(connection) => {
-                    tries.waiting = true;
-                    let answer = connection.send_traced(request, traceparent.as_deref()).await;
-                    tries.waiting = false;
+                    let open = tries.open.insert(connection.send_traced(request, traceparent.as_deref()));
+                    let answer = poll_fn(|context| open.poll_try(context)).await;
+                    tries.open = None;
+                    tries.may_be_lost |=
+                        matches!((&answer, key), (Err(Failure::AfterRestore(_)), Key::Given));
                     match answer {
                         Ok(reply) => return Ok(reply),
-                        Err(error) => {
+                        Err(Failure::Unsent(error)) => request.not_sent(error),
+                        Err(Failure::Sent(error) | Failure::AfterRestore(error)) => {
                             tries.doubted |= error.effect != Effect::DidNotRun && !error.is_turned_away();
                             error
                         }
@@ -234,10 +242,9 @@ impl Client {
             }
             let pause = backoff.after(&error);
             let (awaits_room, awaits_leader) = (error.is_backpressure(), !self.leader.is_found());
-            let was_evicted = error.effect == Effect::InDoubt;
             tries.last = Some(error);
             if awaits_room {
-                Box::pin(self.refused.wait(pause, was_evicted)).await;
+                Box::pin(self.refused.wait(pause)).await;
             } else if awaits_leader {
                 drop(Box::pin(timeout(pause, self.leader.found())).await);
             } else {
@@ -259,7 +266,9 @@ enum Key {
 struct Tries {
     /// One of these tries may have been admitted.
     doubted: bool,
-    /// A try has been sent and not answered.
-    waiting: bool,
+    /// A restore may have lost an earlier process's try.
+    may_be_lost: bool,
+    /// The try that has yet to be answered.
+    open: Option<Answer>,
     last: Option<Error>,
 }

@@ -1,6 +1,7 @@
 //! One stream to one copy, with no retries.
 //!
-//! Every request sent gets exactly one answer. When the stream ends, those still open fail as in doubt.
+//! Every request sent gets exactly one answer. When the stream ends, those still open fail as in doubt, unless they
+//! were still [held](crate::holding).
 
 use std::{
     mem,
@@ -17,17 +18,16 @@ use tokio::{
     time::{Instant, sleep},
 };
 use vatkeep_api::{
-    Code, Error, MAX_REQUEST_BYTES,
+    Code, Effect, Error, MAX_REQUEST_BYTES,
     stream::{AnswerLine, Op, RequestLine},
 };
 
 use crate::{
     Address, Reply, Request, Trust,
     dial::{Ask, Greeting, dial},
+    holding::{Holding, MARK_ID},
 };
 
-/// Requests past this much unwritten text are refused as [`Code::Busy`].
-const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// While requests are open and nothing arrives, the gateway is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(100);
 /// A stream that brings no answer and no pulse for this long is doubted, and then given up.
@@ -61,11 +61,21 @@ struct Shared {
     is_closed: watch::Sender<bool>,
 }
 
+/// How one try failed, and what that says of other tries under its key.
+pub(crate) enum Failure {
+    /// It was never written, so it says nothing of them.
+    Unsent(Error),
+    /// A kernel that may have lost them answered it.
+    AfterRestore(Error),
+    Sent(Error),
+}
+
 #[derive(Default)]
 struct State {
     last_id: u64,
     unsent: Vec<u8>,
-    open: HashMap<u64, oneshot::Sender<Result<Reply, Error>>>,
+    holding: Holding,
+    open: HashMap<u64, oneshot::Sender<Result<Reply, Failure>>>,
     heard: bool,
     is_silent: bool,
     closed: bool,
@@ -151,19 +161,22 @@ impl Connection {
     }
 
     /// Queues the request now, whether or not the answer is awaited. Dropping the answer only stops the waiting.
+    ///
+    /// While the kernel is behind with reading, the request is held, and dropping the answer withdraws it. After a second of
+    /// standing delay it is shed, as [`Code::Busy`].
     pub fn send(&self, request: &Request) -> Answer {
         self.send_traced(request, None)
     }
 
     pub(crate) fn send_traced(&self, request: &Request, traceparent: Option<&str>) -> Answer {
         let (sender, receiver) = oneshot::channel();
-        let shared = self.shared();
+        let (shared, may_be_repeat) = (self.shared(), request.may_be_repeat());
         let mut state = shared.state();
         let id = match state.queue_request(request, traceparent) {
             Ok(id) => id,
             Err(error) => {
-                drop(sender.send(Err(request.not_sent(error))));
-                return Answer { receiver, open: None };
+                drop(sender.send(Err(Failure::Unsent(error))));
+                return Answer { receiver, open: None, may_be_repeat };
             }
         };
         state.open.insert(id, sender);
@@ -173,7 +186,7 @@ impl Connection {
         if first {
             shared.has_open.notify_one();
         }
-        Answer { receiver, open: Some((self.clone(), id)) }
+        Answer { receiver, open: Some((self.clone(), id)), may_be_repeat }
     }
 }
 
@@ -181,12 +194,6 @@ impl State {
     fn queue_request(&mut self, request: &Request, traceparent: Option<&str>) -> Result<u64, Error> {
         if self.closed {
             return Err(Error::refused(Code::Unavailable, "the connection has closed"));
-        }
-        if self.unsent.len() > MAX_UNSENT_BYTES {
-            return Err(Error::refused(
-                Code::Busy,
-                "the kernel is not reading requests as fast as they are made",
-            ));
         }
         self.last_id += 1;
         let start = self.unsent.len();
@@ -198,7 +205,21 @@ impl State {
                 format!("a request may take {MAX_REQUEST_BYTES} bytes of JSON"),
             ));
         }
+        self.holding.offer(self.last_id, &mut self.unsent, start);
         Ok(self.last_id)
+    }
+
+    fn answer(&mut self, id: u64, answer: Result<Reply, Failure>) {
+        if let Some(sender) = self.open.remove(&id) {
+            drop(sender.send(answer));
+        }
+    }
+
+    fn release_held(&mut self) {
+        for id in self.holding.release(Instant::now(), &mut self.unsent) {
+            let why = "the kernel is not reading requests as fast as they are made";
+            self.answer(id, Err(Failure::Unsent(Error::refused(Code::Busy, why))));
+        }
     }
 
     fn queue(&mut self, line: &RequestLine<'_>) {
@@ -219,12 +240,16 @@ impl Shared {
     }
 
     fn close(&self, why: &str) {
-        let open = mem::replace(&mut *self.state(), State { closed: true, ..State::default() }).open;
+        let mut last = mem::replace(&mut *self.state(), State { closed: true, ..State::default() });
         self.is_closed.send_replace(true);
-        for sender in open.into_values() {
-            drop(
-                sender.send(Err(Error::interrupted(format!("no answer came from {}: {why}", self.address)))),
-            );
+        let message = format!("no answer came from {}: {why}", self.address);
+        for (id, sender) in last.open {
+            let failure = if last.holding.withdraw(id) {
+                Failure::Unsent(Error::refused(Code::Unavailable, &*message))
+            } else {
+                Failure::Sent(Error::interrupted(&*message))
+            };
+            drop(sender.send(Err(failure)));
         }
     }
 
@@ -248,7 +273,9 @@ impl Shared {
             let mut fatal = None;
             for end in memchr::memchr_iter(b'\n', &buffer[old..]).map(|at| old + at) {
                 match serde_json::from_slice(&buffer[start..end]) {
-                    Ok(AnswerLine { id: Some(id), result, error, pending }) => {
+                    Ok(AnswerLine { id: Some(id), result, error, pending, restored }) => {
+                        let error =
+                            error.map(if restored.is_some() { Failure::AfterRestore } else { Failure::Sent });
                         let no_value = if pending { Reply::Pending } else { Reply::Done };
                         answers.push((id, error.map_or(Ok(result.map_or(no_value, Reply::Value)), Err)));
                     }
@@ -263,8 +290,11 @@ impl Shared {
             let mut state = self.state();
             (state.heard, state.is_silent) = (true, false);
             for (id, answer) in answers.drain(..) {
-                if let Some(sender) = state.open.remove(&id) {
-                    drop(sender.send(answer));
+                if id == MARK_ID {
+                    state.release_held();
+                    self.has_unsent.notify_one();
+                } else {
+                    state.answer(id, answer);
                 }
             }
             if let Some(why) = fatal {
@@ -295,6 +325,9 @@ impl Shared {
             }
             sleep(PING_EVERY).await;
             let mut state = self.state();
+            let State { holding, unsent, .. } = &mut *state;
+            holding.tick(Instant::now(), unsent);
+            self.has_unsent.notify_one();
             if mem::take(&mut state.heard) {
                 self.set_doubted(false);
                 pinged_at = None;
@@ -308,34 +341,52 @@ impl Shared {
             }
             // Writing again is what draws a reset from a machine that has rebooted.
             state.queue(&RequestLine::bare(PING_ID, Op::Ping));
-            self.has_unsent.notify_one();
         }
     }
 }
 
 /// The answer to one request.
 pub struct Answer {
-    receiver: oneshot::Receiver<Result<Reply, Error>>,
+    receiver: oneshot::Receiver<Result<Reply, Failure>>,
     open: Option<(Connection, u64)>,
+    may_be_repeat: bool,
+}
+
+impl Answer {
+    /// For a caller that knows what other tries there have been.
+    pub(crate) fn poll_try(&mut self, context: &mut Context<'_>) -> Poll<Result<Reply, Failure>> {
+        let answer = ready!(Pin::new(&mut self.receiver).poll(context));
+        self.open = None;
+        Poll::Ready(answer.expect("every open request is answered"))
+    }
+
+    /// Stops waiting. Returns whether the request is sure never to be written.
+    pub(crate) fn give_up(&mut self) -> bool {
+        let Some((connection, id)) = self.open.take() else { return false };
+        let mut state = connection.shared().state();
+        let was_held = state.holding.withdraw(id);
+        if state.open.remove(&id).is_some() && !was_held {
+            state.queue(&RequestLine::bare(id, Op::Cancel));
+            connection.shared().has_unsent.notify_one();
+        }
+        was_held
+    }
 }
 
 impl Future for Answer {
     type Output = Result<Reply, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let answer = ready!(Pin::new(&mut self.receiver).poll(context));
-        self.open = None;
-        Poll::Ready(answer.expect("every open request is answered"))
+        self.poll_try(context).map_err(|failure| match failure {
+            Failure::Unsent(error) if self.may_be_repeat => error.in_doubt(),
+            Failure::AfterRestore(error) if error.effect == Effect::DidNotRun => error.in_doubt(),
+            Failure::Unsent(error) | Failure::AfterRestore(error) | Failure::Sent(error) => error,
+        })
     }
 }
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        let Some((connection, id)) = &self.open else { return };
-        let mut state = connection.shared().state();
-        if state.open.remove(id).is_some() {
-            state.queue(&RequestLine::bare(*id, Op::Cancel));
-            connection.shared().has_unsent.notify_one();
-        }
+        self.give_up();
     }
 }

@@ -20,6 +20,7 @@ mod admin;
 mod client;
 mod connection;
 mod dial;
+mod holding;
 mod leader;
 pub mod payments;
 mod request;

@@ -36,10 +36,14 @@ impl Request {
         self.is_look_up() && error.is_backpressure() && error.effect == Effect::DidNotRun
     }
 
+    /// Whether it asks after a call that another request may have begun.
+    pub(crate) fn may_be_repeat(&self) -> bool {
+        self.is_look_up() || matches!(self, Self::Call { key: Some(_), .. })
+    }
+
     /// A look-up or a repeat that was never sent has learned nothing about its call.
     pub(crate) fn not_sent(&self, error: Error) -> Error {
-        let may_be_repeat = matches!(self, Self::Call { key: Some(_), .. });
-        if self.is_look_up() || may_be_repeat { error.in_doubt() } else { error }
+        if self.may_be_repeat() { error.in_doubt() } else { error }
     }
 
     pub(crate) fn line<'a>(&'a self, id: u64, traceparent: Option<&'a str>) -> RequestLine<'a> {

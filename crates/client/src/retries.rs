@@ -1,6 +1,6 @@
 //! When to try again.
 //!
-//! A client may have any number of calls that the kernel has no room for. Each backs off, and then also waits for one
+//! A client may have any number of calls that the kernel has no room for, or that were shed. Each backs off, and then also waits for one
 //! of the client's other calls to end, which is the sign of room. So retries come no faster than answers do, plus a
 //! trickle.
 
@@ -18,10 +18,8 @@ use vatkeep_api::Error;
 const FIRST_BACKOFF: Duration = Duration::from_millis(5);
 const LAST_BACKOFF: Duration = Duration::from_millis(200);
 const LAST_BUSY_BACKOFF: Duration = Duration::from_secs(5);
-/// If no call ends, the refused ones are tried at about two in this long.
-const TRICKLE: Duration = Duration::from_millis(10);
-/// Those that were evicted are tried one in this long. They carry on meanwhile, and each try evicts another.
-const EVICTED_TRICKLE: Duration = Duration::from_millis(50);
+/// If no call ends, the refused ones are tried one in this long.
+const TRICKLE: Duration = Duration::from_millis(5);
 
 pub(crate) struct Backoff(Duration);
 
@@ -43,8 +41,8 @@ impl Backoff {
 pub(crate) struct Refused {
     count: AtomicU32,
     room: Notify,
-    /// Held by the evicted call that goes next.
-    evicted: Mutex<()>,
+    /// Held by the call that goes next if none ends.
+    next: Mutex<()>,
 }
 
 struct Counted<'a>(&'a AtomicU32);
@@ -56,16 +54,12 @@ impl Drop for Counted<'_> {
 }
 
 impl Refused {
-    pub async fn wait(&self, backoff: Duration, was_evicted: bool) {
+    pub async fn wait(&self, backoff: Duration) {
         let (_, _counted) = (self.count.fetch_add(1, Relaxed), Counted(&self.count));
         sleep(backoff).await;
         let trickle = async {
-            if was_evicted {
-                let _turn = self.evicted.lock().await;
-                sleep(EVICTED_TRICKLE).await;
-            } else {
-                sleep(TRICKLE * fastrand::u32(..self.count.load(Relaxed))).await;
-            }
+            let _turn = self.next.lock().await;
+            sleep(TRICKLE).await;
         };
         tokio::select! {
             () = self.room.notified() => {}
@@ -102,24 +96,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn evicted_calls_come_back_at_one_rate_while_their_number_grows() {
-        let (refused, mut calls) = (Arc::new(Refused::default()), JoinSet::new());
-        for refused in std::iter::repeat_n(refused.clone(), 5000) {
-            calls.spawn(async move { refused.wait(FIRST_BACKOFF, true).await });
-            sleep(Duration::from_millis(2)).await;
-        }
-        let returned = 5000 - refused.count.load(Relaxed);
-        assert!((150..=300).contains(&returned), "{returned}");
-        (0..1000).for_each(|_| refused.call_ended());
-        sleep(Duration::from_millis(1)).await;
-        assert!(5000 - refused.count.load(Relaxed) >= returned + 1000);
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn refused_calls_come_back_in_a_trickle_and_as_fast_as_others_end() {
         let (refused, mut calls) = (Arc::new(Refused::default()), JoinSet::new());
         for refused in std::iter::repeat_n(refused.clone(), 10_000) {
-            calls.spawn(async move { refused.wait(TRICKLE, false).await });
+            calls.spawn(async move { refused.wait(TRICKLE).await });
         }
         let returned_after = async |pause| {
             sleep(pause).await;

@@ -1,7 +1,8 @@
 """Calls that are retried, under one idempotency key, until their outcome is known.
 
 `Refused` is raised only if no try under the key ran, an earlier process's included. So a key that the caller
-chose needs the kernel's word for it. Once a try may have run, a failure is `OutcomeUnknown`.
+chose needs the kernel's word for it. Once a try may have run, a failure is `OutcomeUnknown`. A kernel that
+was restored lately cannot give that word.
 """
 
 import math
@@ -15,6 +16,8 @@ from typing import Any, Final
 from urllib.parse import quote, urlencode
 
 from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
+from ._pace import Holding, Room
+from ._threads import PerProcess
 from ._transport import LARGE_BODY_S, SMALL_BODY_BYTES, Transport
 from ._values import REFS_PATH, Ref, dumps
 
@@ -71,6 +74,7 @@ class Client:
         traceparent: Callable[[], str | None] | None = None,
     ) -> None:
         self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls)
+        self._holding, self._refused = PerProcess(Holding), PerProcess(Room)
         self.timeout_s = timeout_s
         self._traceparent = traceparent
 
@@ -124,7 +128,14 @@ class Client:
         """Ends one URL, and lets go of its reference. Revoking it again is no error."""
         self._request("DELETE", url)
 
-    def _request(
+    def _request(self, verb: str, target: Ref, **request: Any) -> Any:
+        try:
+            return self._insist(verb, target, **request)
+        finally:
+            self._holding.get().note_end()
+            self._refused.get().admit()
+
+    def _insist(
         self,
         verb: str,
         target: Ref,
@@ -142,14 +153,19 @@ class Client:
         overrun_s = LARGE_BODY_S if len(body or b"") > SMALL_BODY_BYTES else _OVERRUN_S
         if verb == "POST" and key is None:
             overrun_s = _LONGEST_READ_S
+        is_prompt = overrun_s == _OVERRUN_S
         deadline = time.monotonic() + (math.inf if self.timeout_s is None else self.timeout_s)
         parent = self._traceparent() if self._traceparent and verb == "POST" else None
         # The kernel ignores one that is malformed, and HTTP could not carry it.
         parent = parent if parent and parent.isascii() and parent.isprintable() else None
         doubted = verb == "GET"
-        may_be_forgotten = may_be_repeat = False
+        may_be_forgotten = may_be_repeat = may_be_lost = False
+        holding = self._holding.get()
         backoff_s = _FIRST_BACKOFF_S
         while True:
+            if not holding.await_turn(deadline, self._transport.ping):
+                why = f"the kernel read no request within {self.timeout_s} s"
+                raise _unanswered("TimedOut", why, key, doubted or may_be_repeat or is_given)
             began = time.monotonic()
             left_s = max(0.0, deadline - began)
             wait_s = round(min(_WAIT_S, left_s), 3)
@@ -157,7 +173,11 @@ class Client:
             path = REFS_PATH + target.token + (f"/{quote(method, safe='')}" if verb == "POST" else "")
             path += "?" + urlencode({name: value for name, value in query.items() if value is not None})
             allowed_s = min(wait_s + overrun_s, left_s + _LAST_OVERRUN_S)
+            if is_prompt:
+                holding.time_try(began, wait_s if wait else 0, allowed_s)
             status, answer = self._transport.exchange(verb, path, body, allowed_s, parent)
+            if answer.get("error", {}).get("code") != "Interrupted":
+                holding.note_answer(began)
             if time.monotonic() - began >= allowed_s:
                 overrun_s *= 2
             if status == 200:
@@ -172,14 +192,15 @@ class Client:
                 continue
             error = answer["error"]
             code, effect, message = error["code"], Effect(error["effect"]), error["message"]
+            may_be_lost |= "restored" in answer and (is_given or verb == "GET")
             if status == 422:
                 # A kernel that was restored meanwhile takes a retry for a first try.
-                if may_be_forgotten and effect is Effect.DID_NOT_RUN:
+                if (may_be_forgotten or may_be_lost) and effect is Effect.DID_NOT_RUN:
                     effect = Effect.IN_DOUBT
                 raise Rejected(code, effect, message, key, error.get("data"), error.get("state_lost"))
             if verb == "GET" and status == 429 and effect is Effect.DID_NOT_RUN:
-                raise Refused(code, effect, message, key)
-            doubted |= effect is not Effect.DID_NOT_RUN and code not in _TURNED_AWAY
+                raise _unanswered(code, message, key, may_be_lost)
+            doubted |= may_be_lost or (effect is not Effect.DID_NOT_RUN and code not in _TURNED_AWAY)
             may_be_forgotten = doubted and verb == "POST"
             # A kernel that has read the key speaks for every delivery.
             may_be_repeat &= code in _TURNED_AWAY
@@ -191,6 +212,8 @@ class Client:
             backoff_s = min(backoff_s, _LAST_BUSY_BACKOFF_S if status == 429 else _LAST_BACKOFF_S)
             pause = time.sleep if status == 429 else self._transport.await_leader
             pause(max(0.0, min(backoff_s * _JITTER.uniform(0.5, 1.5), deadline - time.monotonic())))
+            if status == 429:
+                self._refused.get().wait(deadline - time.monotonic())
             backoff_s *= 2
 
 

@@ -266,6 +266,9 @@ class Transport:
                 self._idle.append((time.monotonic(), link))
         return answer
 
+    def ping(self, timeout_s: float) -> None:
+        self.exchange("GET", _LEADER_PATH, None, timeout_s)
+
     def await_leader(self, seconds: float) -> None:
         """Pauses between two tries, but no longer than until another leader says that it serves."""
         if not self._standbys:

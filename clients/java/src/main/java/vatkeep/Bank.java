@@ -19,7 +19,9 @@ public record Bank(Client client, Ref ref) {
     NOTHING
   }
 
-  /** Case and spaces in an alias do not count. {@code movedFrom} is the account that it is to leave. */
+  /**
+   * Case and spaces in an alias do not count. {@code movedFrom} is the account that it is to leave.
+   */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Alias(
       String alias, long account, String name, Reveal reveal,

@@ -22,10 +22,11 @@ public final class Client implements AutoCloseable {
   private final Tries.Route route;
   private final Supplier<String> traceparent;
 
+  /** The arguments come last, so that a refusal need not read them. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Line(
       String op, String ref, String key, @JsonProperty("wait") Boolean waits,
-      String method, Object[] args, String traceparent) {
+      String method, String traceparent, Object[] args) {
     Line(String op, Ref target, String key, Boolean waits) {
       this(op, target.token(), key, waits, null, null, null);
     }
@@ -112,7 +113,7 @@ public final class Client implements AutoCloseable {
   }
 
   private Line callLine(Ref target, String key, String method, Object[] args) {
-    return new Line("call", target.token(), key, null, method, args, traceparent.get());
+    return new Line("call", target.token(), key, null, method, traceparent.get(), args);
   }
 
   private static Line lookUp(Ref target, String key, boolean waits) {

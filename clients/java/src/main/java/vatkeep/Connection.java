@@ -13,12 +13,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * One stream to one copy, with no retries. Every request that is not cancelled gets exactly one
- * answer. When the stream ends, those still open fail as in doubt.
+ * answer. When the stream ends, those still open fail as in doubt, unless they were still held.
  */
 final class Connection {
   /** A stream that brings no answer and no pulse for this long is doubted, and then given up. */
@@ -26,11 +26,10 @@ final class Connection {
   private static final long DEAD_MS = 15_000;
   /** While requests are open and nothing arrives, the gateway is pinged this often. */
   private static final long PING_MS = 100;
-  private static final long MAX_UNSENT_BYTES = 64 << 20;
-  private static final byte[] PING = Values.encode(Map.of("op", "ping"));
   private static final byte[] CANCEL = Values.encode(Map.of("op", "cancel"));
 
-  record Answer(Long id, JsonNode result, Boolean pending, Failure error) {}
+  /** With restored, the kernel may have lost an earlier try under the request's key. */
+  record Answer(Long id, JsonNode result, Boolean pending, Failure error, JsonNode restored) {}
 
   /** The request is a JSON object, to which the ID is added. */
   private record Line(long id, byte[] request) {}
@@ -41,7 +40,7 @@ final class Connection {
   boolean isDoubted;
   private final Map<Long, Consumer<Answer>> open = new LinkedHashMap<>();
   private final BlockingQueue<Line> unsent = new LinkedBlockingQueue<>();
-  private final AtomicLong unsentBytes = new AtomicLong();
+  private final Holding holding = new Holding(this::queue);
   private long lastId;
   /** Counted in pings, so that a pause of this process is not taken for the kernel's. */
   private long silentMs;
@@ -53,23 +52,22 @@ final class Connection {
     Threads.SOCKETS.execute(() -> closeAfter(this::write));
   }
 
-  /** Returns how to stop waiting for the answer. The call then carries on. */
-  Runnable send(byte[] request, Consumer<Answer> answer) {
+  /** Returns how to stop waiting, which says whether the request was held. If not, it goes on. */
+  BooleanSupplier send(byte[] request, Consumer<Answer> answer) {
     long id = ++lastId;
     open.put(id, answer);
-    if (unsentBytes.get() > MAX_UNSENT_BYTES) {
-      String why = "requests are made faster than the kernel reads them";
-      Threads.LOOP.execute(() -> pass(new Answer(id, null, null, Failure.unavailable(why, true))));
-    } else {
-      queue(id, request);
-    }
+    holding.offer(id, request);
     if (!isPinging) {
       isPinging = true;
       Threads.after(PING_MS, this::ping);
     }
     return () -> {
       open.remove(id);
-      queue(id, CANCEL);
+      boolean wasHeld = holding.withdraw(id);
+      if (!wasHeld) {
+        queue(id, CANCEL);
+      }
+      return wasHeld;
     };
   }
 
@@ -80,15 +78,19 @@ final class Connection {
     isClosed = true;
     stream.reset();
     // This wakes the writer, which then fails.
-    queue(0, PING);
+    queue(0, Holding.PING);
     String message = "no answer came from " + stream.address + ": " + why;
     Failure failure = Failure.of("Interrupted", Effect.IN_DOUBT, message, true);
-    List.copyOf(open.keySet()).forEach(id -> pass(new Answer(id, null, null, failure)));
+    Failure held = Failure.unavailable(message, true);
+    List.copyOf(open.keySet()).forEach(id -> fail(id, holding.withdraw(id) ? held : failure));
   }
 
   private void queue(long id, byte[] request) {
-    unsentBytes.addAndGet(request.length);
     unsent.add(new Line(id, request));
+  }
+
+  private void fail(long id, Failure failure) {
+    pass(new Answer(id, null, null, failure, null));
   }
 
   private void pass(Answer answer) {
@@ -97,6 +99,8 @@ final class Connection {
       waiter.accept(answer);
     } else if (answer.id() == null) {
       close(answer.error() == null ? "it sent a malformed line" : answer.error().message());
+    } else if (answer.id() == Holding.MARK_ID) {
+      holding.release().forEach(id -> fail(id, Failure.SHED));
     }
   }
 
@@ -107,8 +111,9 @@ final class Connection {
       close("it has been silent for " + silentMs / 1000 + " s");
     } else {
       isDoubted = silentMs > DOUBTED_MS;
+      holding.tick();
       if (silentMs > 0) {
-        queue(0, PING);
+        queue(0, Holding.PING);
       }
       silentMs += PING_MS;
       Threads.after(PING_MS, this::ping);
@@ -134,7 +139,7 @@ final class Connection {
       stream.output.write(("{\"id\":" + line.id() + ",").getBytes(StandardCharsets.UTF_8));
       stream.output.write(line.request(), 1, line.request().length - 1);
       stream.output.write('\n');
-      if (unsentBytes.addAndGet(-line.request().length) == 0) {
+      if (unsent.isEmpty()) {
         stream.output.flush();
       }
     }

@@ -23,6 +23,10 @@ record Failure(
       "NoSuchRoute");
   private static final Set<String> FULL = Set.of("Busy", "OutboxFull", "QueueFull");
 
+  /** The library's own refusal of a try that it never wrote. It is known by its identity. */
+  static final Failure SHED = of("Busy", Effect.DID_NOT_RUN,
+      "the kernel is not reading requests as fast as they are made", true);
+
   Failure {
     if (code == null || effect == null || message == null) {
       throw new IllegalArgumentException("it is not a kernel's error");
@@ -43,7 +47,7 @@ record Failure(
 
   /** Such a try changed nothing, but an earlier one may have. */
   boolean isTurnedAway() {
-    return TURNED_AWAY.contains(code);
+    return this == SHED || TURNED_AWAY.contains(code);
   }
 
   boolean isBackpressure() {

@@ -4,8 +4,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * The calls that the kernel had no room for. Each waits for another of the client's calls to end,
- * which is the sign of room. So retries come no faster than answers do, plus a trickle.
+ * The calls that the kernel had no room for, or that were shed. Each waits for another of the
+ * client's calls to end, which is the sign of room. So retries come no faster than answers do, plus
+ * a trickle.
  */
 final class Room {
   private final Set<Runnable> waiting = new LinkedHashSet<>();

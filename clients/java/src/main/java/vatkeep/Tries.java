@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.Function;
  * <p>It is refused only if no try under its key ran, an earlier process's included. So a key that
  * the caller chose needs the kernel's word for it. Once a try may have run, even an outcome that
  * says "did not run" is in doubt, since a kernel that was restored takes a retry for a first try.
+ * A kernel that was restored lately cannot speak for a key that the caller chose.
  */
 final class Tries {
   /** The gateway's limit on a line, less room for its ID. */
@@ -29,8 +31,6 @@ final class Tries {
     private final Leader leader;
     private final long timeoutMs;
     private final Room refused = new Room(5);
-    /** These carry on meanwhile, and each try evicts another. */
-    private final Room evicted = new Room(50);
     private final Set<Tries> open = new HashSet<>();
     private boolean isClosed;
 
@@ -52,6 +52,8 @@ final class Tries {
   private long backoffMs = FIRST_BACKOFF_MS;
   /** One of these tries may have been admitted. */
   private boolean isDoubted;
+  /** A restore may have lost an earlier process's try. */
+  private boolean mayBeLost;
   private Future<?> deadline;
   /** How to give up the present wait, and what the caller is then told. */
   private Runnable giveUp;
@@ -79,8 +81,9 @@ final class Tries {
   private void attempt() {
     Leader leader = route.leader;
     if (leader.connection() != null) {
-      ifStopped = why -> new VatkeepException.OutcomeUnknown(why, request.key());
-      giveUp = leader.connection().send(request.json(), this::answered);
+      BooleanSupplier cancel = leader.connection().send(request.json(), this::answered);
+      ifStopped = why -> judge(why, true);
+      giveUp = () -> isDoubted |= !cancel.getAsBoolean();
       return;
     }
     ifStopped = why -> judge(leader.failure);
@@ -101,6 +104,7 @@ final class Tries {
       return;
     }
     isDoubted |= failure.effect() != Effect.DID_NOT_RUN && !failure.isTurnedAway();
+    mayBeLost |= request.isKeyGiven() && given.restored() != null;
     if (failure.retry() && !foundRefusal(failure)) {
       backOff(failure);
     } else {
@@ -112,28 +116,34 @@ final class Tries {
     boolean isFull = failure.isBackpressure();
     long pauseMs = Math.min(backoffMs, isFull ? LAST_BUSY_BACKOFF_MS : LAST_BACKOFF_MS);
     backoffMs = 2 * pauseMs;
-    Room room = failure.effect() == Effect.IN_DOUBT ? route.evicted : route.refused;
-    Runnable next = isFull ? () -> giveUp = room.await(this::attempt) : this::attempt;
+    Runnable next = isFull ? () -> giveUp = route.refused.await(this::attempt) : this::attempt;
     Future<?> timer = Threads.after(Math.round(pauseMs * (0.5 + Math.random())), next);
     ifStopped = why -> judge(failure);
     giveUp = () -> timer.cancel(false);
   }
 
   private VatkeepException judge(Failure last) {
+    return judge(last, last.isTurnedAway());
+  }
+
+  private VatkeepException judge(Failure last, boolean isKeyUnread) {
     if (last.isOutcome()) {
-      boolean mayBeForgotten = isDoubted && !request.isLookUp() && last.effect() != Effect.RAN;
-      Effect effect = mayBeForgotten ? Effect.IN_DOUBT : last.effect();
+      boolean mayBeForgotten = mayBeLost || (isDoubted && !request.isLookUp());
+      Effect effect = mayBeForgotten && last.effect() != Effect.RAN
+          ? Effect.IN_DOUBT
+          : last.effect();
       return new VatkeepException.Rejected(last, effect, request.key());
     }
-    boolean mayBeRepeat = request.isKeyGiven() && last.isTurnedAway();
-    return (isDoubted || request.isLookUp() || mayBeRepeat) && !foundRefusal(last)
+    boolean mayBeRepeat = request.isKeyGiven() && isKeyUnread;
+    return mayBeLost || ((isDoubted || request.isLookUp() || mayBeRepeat) && !foundRefusal(last))
         ? new VatkeepException.OutcomeUnknown(last, request.key())
         : new VatkeepException.Refused(last, request.key());
   }
 
   /** Whether a look-up has found that backpressure turned its call back. */
   private boolean foundRefusal(Failure failure) {
-    return request.isLookUp() && failure.isBackpressure() && failure.effect() == Effect.DID_NOT_RUN;
+    boolean isRefusal = failure.isBackpressure() && failure.effect() == Effect.DID_NOT_RUN;
+    return request.isLookUp() && isRefusal && !failure.isTurnedAway();
   }
 
   private void stop(Failure why) {
@@ -149,8 +159,8 @@ final class Tries {
   private void end() {
     deadline.cancel(false);
     route.open.remove(this);
-    if (!route.isClosed && !route.refused.admit()) {
-      route.evicted.admit();
+    if (!route.isClosed) {
+      route.refused.admit();
     }
   }
 }
