@@ -40,7 +40,8 @@ def refuse_each(port, times):
 
 
 def test_repeats_come_no_faster_than_answers_and_a_trickle(stack, language):
-    port, client = connect(stack, language)
+    # At the trickle's rate they need 2 s. One that was meant for rare evictions would need 18.
+    port, client = connect(stack, language, timeout_s=14)
     refuse_each(port, 6)
     began = time.monotonic()
     assert results([begin(client, name) for name in range(60)]) == list(range(60))
