@@ -2,6 +2,7 @@
 
 mod balances;
 mod misfiled;
+mod put_back;
 
 pub(super) use balances::balance_at;
 use vatkeep_sdk::prelude::*;
@@ -153,6 +154,12 @@ pub struct History {
     /// By account and number, the lines that have no balance.
     #[map(name = "recovered")]
     recovered: Map<(u64, u64), balances::Recovered>,
+    /// Only version 0.7 wrote this: the number and the balance of each account's last line that has an earlier time than one before it.
+    #[map(name = "last_fall")]
+    last_fall: Map<u64, (u64, i64)>,
+    /// One row, from the first upgrade past version 0.7: whether that may have [put lines back](put_back).
+    #[map(name = "was_restored")]
+    was_restored: Map<u8, bool>,
     /// How far each account's lines from version 0.6 have been put under their own times.
     #[map(name = "refiled")]
     refiled: Map<u64, misfiled::Refiled>,

@@ -25,12 +25,13 @@ impl Bank {
         self.arriving.get(key).is_some_and(|(_, until)| Moment::now() < until)
     }
 
-    /// An order that was refused may be given anew, and one that is pending is sent again.
+    /// An order that was refused may be given anew. One that is pending is sent again, as is one that is [paid already](Self::is_paid_unseen).
     pub(super) fn repeat_of(&self, order: &Order) -> Option<Result<Payment>> {
         let kept = self
             .orders
             .get(&order.key())
-            .filter(|it| it.payment.is_open() || it.payment.outcome.is_final())?;
+            .filter(|it| it.payment.is_open() || it.payment.outcome.is_final())
+            .filter(|it| !self.is_paid_unseen(&it.payment))?;
         Some(match kept.payment.code.as_deref() {
             _ if order.repeats(&kept) => Ok(kept.payment),
             // The stored terms may be only a repeat's, and these the first.
@@ -133,7 +134,10 @@ pub(super) async fn receive(
         Ok(paid @ Payment { outcome: Outcome::Committed, .. }) => return Ok(paid),
         Ok(payment) => {
             log::recorded(this, &[log::of_order(key)]).await?;
-            return orders::with_known_terms(payment).await;
+            // If it was paid meanwhile, the directory may never get it, and a restore would then give no notice.
+            let paid = Payment { outcome: Outcome::Committed, ..payment.clone() };
+            let is_paid = this.read(|bank| bank.orders.get(key).is_some_and(|it| it.payment == paid));
+            return if is_paid { Ok(paid) } else { orders::with_known_terms(payment).await };
         }
         Err(error) => error,
     };

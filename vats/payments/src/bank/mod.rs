@@ -28,6 +28,7 @@ use notices::Notices;
 pub use notices::{Notice, NoticePage};
 use orders::{Kept, OrderKey};
 pub use orders::{Order, Payee, Payment, Queueing};
+pub use payrolls::row_id_of_0_6;
 use queue::Turn;
 pub use reader::{BankReader, BankReaderCalls};
 pub use requests::{Request, RequestStatus};
@@ -255,7 +256,7 @@ fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
             Restart::new("follow", args)
         }
         "pay" => match args.take::<Order>("order")? {
-            order if payrolls::may_be_row(&order) => Restart::new("pay", (order,)),
+            order if payrolls::is_row(&order) => Restart::new("pay", (order,)),
             _ => return Ok(None),
         },
         "request" => Restart::new("request", (args.take::<Request>("request")?,)),
@@ -267,7 +268,6 @@ fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
 impl Vat for Bank {
     /// Version 0.6 cannot read a request that has `failed`. Each call that would is taken over.
     const DESPITE_OPEN_CALLS: &[&str] = &["Bank.maps.sent", "History.maps.lines", "Notices.maps.rows"];
-    const DROPPED: &[&str] = &["History.maps.last_fall"];
     const TAKE_OVER: Option<TakeOver> = Some(take_over);
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
@@ -331,6 +331,7 @@ impl Vat for Bank {
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
         this.update(|bank| (bank.reviving, bank.spelt) = (Some((None, None)), Some(String::new())));
+        this.read(|bank| bank.history).update(History::note_upgrade);
         this.wake_at_group_end();
         args.finish()
     }
@@ -382,7 +383,7 @@ impl Bank {
 
     /// Answers with the outcome, or once the directory has an order for the queue. It may be repeated.
     pub async fn pay(this: Ref<Self>, order: Order) -> Result<Payment> {
-        let take = async |arrival| match payrolls::may_be_row(&order) {
+        let take = async |arrival| match payrolls::is_row(&order) {
             true => payrolls::pay_plainly(this, &order, arrival).await,
             false => intake::pay(this, &order, arrival).await,
         };

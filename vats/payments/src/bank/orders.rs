@@ -244,6 +244,12 @@ impl Bank {
         }
     }
 
+    /// Whether an order is still open, though a line has paid its ID. That may name the same payee otherwise, or be of other
+    /// terms, and only the escrow can tell.
+    pub(super) fn is_paid_unseen(&self, order: &Payment) -> bool {
+        order.is_open() && self.known_outcome(&order.key()).is_some()
+    }
+
     pub(super) fn forget_order(&mut self, key: &OrderKey) {
         if self.orders.get(key).is_some_and(|kept| !kept.payment.is_open()) && !self.is_in_doubt(key) {
             self.orders.remove(key);

@@ -7,7 +7,7 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payment, RELAYED, THE_HUB,
+    Bank, Kept, Line, NO_HUB, Note, Order, OrderKey, Payee, Payment, RELAYED, THE_HUB,
     history::Kind,
     intake::{self, Arrival, draft},
     log::{self, State},
@@ -48,8 +48,22 @@ fn terms(row: &Payment) -> (&Side, i64, &Option<String>) {
     (&row.payee, row.amount, &row.reference)
 }
 
-pub(super) fn may_be_row(order: &Order) -> bool {
-    order.may_wait && order.queue.is_none() && payroll_of(&order.id).is_some()
+/// The ID under which the `payroll` command of version 0.6 sends a row to the bank at this address. That can no longer change.
+pub fn row_id_of_0_6(bank: &str, payroll: &str, payer: u64, payee: &Payee) -> String {
+    let kernel = bank.split('/').next().unwrap_or_default();
+    let payee = match payee {
+        Payee::Account { ledger, account } => format!("{ledger} {account}"),
+        Payee::Alias(to) => String::from_iter(to.to_lowercase().split_whitespace()),
+    };
+    let digest = blake3::hash(format!("{kernel} {payer} {payee}").as_bytes()).to_hex();
+    format!("{payroll}/{}", &digest[..16])
+}
+
+/// For an order that comes by `pay`. Any other program's ID may have a row's form too.
+pub(super) fn is_row(order: &Order) -> bool {
+    let is_its =
+        |payroll| order.id == row_id_of_0_6(&vatkeep_sdk::address(), payroll, order.account, &order.to);
+    order.may_wait && order.queue.is_none() && payroll_of(&order.id).is_some_and(is_its)
 }
 
 impl Bank {

@@ -122,6 +122,7 @@ impl Bank {
         let (rank, serial) = parse_cursor(place)?;
         let rest = self.queue_after((account, rank, serial)).filter(|(turn, _)| turn.2.to_string() != shown);
         let all = head.map(|kept| ((account, 0, 0), kept)).into_iter().chain(rest);
+        let all = all.filter(|(_, kept)| !self.is_paid_unseen(&kept.payment));
         Ok(Page::of(
             all.map(|((_, rank, serial), kept)| (format!("{rank}-{serial}.{shown}"), kept.payment)),
             limit,

@@ -201,3 +201,20 @@ fn a_balance_is_refused_for_the_span_in_which_a_restore_has_lost_a_lines_time() 
     assert_eq!(at(1, within), Err("error: time_unknown".into()));
     assert_eq!([at(1, before), at(1, world.now()), at(2, within)], [OPENING, OPENING - 21, OPENING].map(Ok));
 }
+
+#[test]
+#[should_panic = "a past balance has changed"]
+fn known_issue_a_restore_under_a_slow_clock_changes_a_balance_that_was_given_since_the_backup() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+    world.advance(2 * HOUR);
+    let noon = world.now();
+    assert_eq!(bank.balance_at(1, noon).wait(), Ok(OPENING));
+    world.skew_clock(scheme.kernels[0], -(HOUR.as_millis() as i64));
+    scheme.restore(&backups);
+    scheme.pay(0, "slow", "bo@south", 1);
+    world.skew_clock(scheme.kernels[0], 0);
+    let again = bank.balance_at(1, noon).wait();
+    assert!(again.is_err() || again == Ok(OPENING), "a past balance has changed");
+}

@@ -375,7 +375,7 @@ fn an_upgrade_at_any_step_of_a_row_pays_its_payee_once() {
         old.upgrade_from(1);
         world.upgrade(kernel, "ledger", built::LEDGER, ()).unwrap();
         world.run();
-        payer.pay(Order { may_wait: true, ..order("march/000000000000000a", "bo@south", 300) });
+        payer.pay(old.scheme.row_of_0_6(order("", "bo@south", 300)));
         (0..steps).for_each(|_| _ = world.step());
         world.cut(old.scheme.kernels[1], old.scheme.centre.kernel);
         world.run();

@@ -5,13 +5,19 @@ use vatkeep_vats as built;
 use crate::{left_by_0_6::sandboxed, requests::request, *};
 
 const BANK: &[u8] = include_bytes!("../0.7.0/bank.wasm");
+const LEDGER: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/ledger.wasm");
+const ESCROW: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/escrow.wasm");
 const HUB_MODULE: &[u8] = include_bytes!("../0.7.0/hub.wasm");
 
 /// Its banks and its hub run version 0.7.
 fn old_scheme(world: &World) -> Scheme<'_> {
+    old_scheme_with(world, settlement::escrow::run)
+}
+
+fn old_scheme_with(world: &World, escrow: impl vatkeep_testkit::Program) -> Scheme<'_> {
     let ([directory, kernel], kernels) = (world.kernels(), world.kernels());
     world.deploy::<settlement::Directory>(directory, "directory", settlement::directory::run, ());
-    let escrow = world.deploy::<Escrow>(kernel, "escrow", settlement::escrow::run, ());
+    let escrow = world.deploy::<Escrow>(kernel, "escrow", escrow, ());
     escrow.enrol(directory.address_of("directory"), None).wait().unwrap();
     let hub = world.deploy::<Hub>(kernel, "hub", HUB_MODULE, (escrow.reference(),));
     let ledgers = kernels.map(|it| open_ledger(world, directory, it, "EUR"));
@@ -45,7 +51,7 @@ fn open_work_outlasts_the_upgrade_of_any_of_the_vats() {
         world.cut(scheme.centre.kernel, scheme.kernels[1]);
         let payments = [
             north.pay(order("plain", "bo@south", 1)),
-            north.pay(row("march/000000000000000a")),
+            north.pay(scheme.row_of_0_6(row(""))),
             north.pay_row(row("april/000000000000000a"), None),
         ];
         let (asking, closing) =
@@ -59,7 +65,7 @@ fn open_work_outlasts_the_upgrade_of_any_of_the_vats() {
         assert_eq!([plain, by_pay_row], ["committed"; 2], "{upgraded}");
         assert!(matches!(&*taken_over, "committed" | "later: under_way"), "{upgraded}: {taken_over}");
         world.run();
-        assert_eq!(fate(north.pay(row("march/000000000000000a")).wait()), "committed");
+        assert_eq!(fate(north.pay(scheme.row_of_0_6(row(""))).wait()), "committed");
         assert_eq!(asking.wait().unwrap().state, RequestState::Open);
         assert!(closing.wait().is_ok() && loading.wait().is_ok());
         assert_eq!(fate(north.accept(1, "request~south~x").wait()), "committed");
@@ -89,4 +95,72 @@ fn look_alikes_that_0_7_gave_to_two_accounts_can_be_loaded_again_among_a_thousan
     scheme.banks[1].set_aliases(Vec::from_iter(rows[2..].iter().map(move_on))).wait().unwrap();
     let paid = ["weiß", "weiss"].map(|it| scheme.banks[0].pay(order(it, &format!("{it}@south"), 1)).wait());
     assert_eq!(paid.map(|it| it.unwrap().payee.account), [1, 2]);
+}
+
+/// Version 0.7 restores a bank whose accounts 8 and 9 have paid through two escrows, and is then upgraded.
+/// Returns the bank, and each balance that it gave before that.
+fn restore_under_0_7(world: &World) -> (Remote<'_, Bank>, Vec<(u64, Time, i64)>) {
+    let (mut scheme, [kernel]) = (Scheme::new(world), world.kernels());
+    let ledger = world.deploy::<Ledger>(kernel, "ledger", LEDGER, ("EUR",));
+    ledger.enrol(scheme.directory.address_of("directory"), None).wait().unwrap();
+    ledger.open_accounts(8, 2, 0, None).wait().unwrap();
+    let bank = world.deploy::<Bank>(kernel, "bank", BANK, (ledger.reference(),));
+    let first = scheme.centre;
+    scheme.move_to_a_spare_hub();
+    let centres = [first, scheme.centre].map(|it| (it, connect(it.escrow, "east", ledger)));
+    let (backup, mut given) = (world.backup(kernel), Vec::new());
+    // Whichever book comes first, it has a debit whose funds are in the other.
+    for (centre, account, amount) in [(0, 8, 500), (1, 8, -500), (1, 9, 400), (0, 9, -400), (0, 8, 7)] {
+        let (Centre { escrow, tellers, .. }, own) = centres[centre];
+        let legs = vec![Leg::new(own, account, amount), Leg::new(tellers[1], 1, -amount)];
+        assert!(escrow.settle(Settlement::new(given.len().to_string(), legs)).wait().unwrap().applied);
+        world.advance(A_WHILE);
+        given.push((account, world.now(), bank.balance_at(account, world.now()).wait().unwrap()));
+        world.advance(A_WHILE);
+    }
+    scheme.restore(&[(kernel, backup)]);
+    assert!(
+        given.iter().all(|&(account, time, balance)| bank.balance_at(account, time).wait() == Ok(balance))
+    );
+    world.upgrade(kernel, "ledger", built::LEDGER, ()).unwrap();
+    world.upgrade(kernel, "bank", built::BANK, ()).unwrap();
+    (bank, given)
+}
+
+#[test]
+fn an_upgrade_changes_no_past_balance_among_the_lines_that_0_7_put_back() {
+    let world = sandboxed();
+    let (bank, given) = restore_under_0_7(&world);
+    let balances = given.iter().map(|&(account, time, _)| bank.balance_at(account, time).wait().unwrap());
+    assert_eq!(Vec::from_iter(balances), [500, 0, 400, 0, 7]);
+}
+
+#[test]
+#[should_panic = "an overdraft that never was"]
+fn known_issue_a_line_that_0_7_put_back_keeps_its_false_balance_in_the_banks_statement() {
+    let world = sandboxed();
+    let (bank, _) = restore_under_0_7(&world);
+    let lines = [8, 9].map(|account| bank.statement(account, None, None, None).wait().unwrap().rows);
+    let is_sound = |line: &Line| line.balance.is_none_or(|it| it >= 0);
+    assert!(lines.iter().flatten().all(is_sound), "an overdraft that never was");
+}
+
+#[test]
+#[should_panic = "a leg counts at another ledger"]
+fn known_issue_a_hub_that_recovers_on_0_7_nets_a_split_off_ledgers_legs_at_its_member() {
+    let world = sandboxed();
+    let scheme = old_scheme_with(&world, ESCROW);
+    crate::splits::split_north(&scheme);
+    let (Centre { kernel, hub, .. }, backups) = (scheme.centre, scheme.back_up(HUB));
+    let upgrade_the_centre = || {
+        world.upgrade(kernel, "escrow", built::ESCROW, ()).unwrap();
+        upgrade(&scheme, HUB);
+    };
+    upgrade_the_centre();
+    scheme.pay(1, "rent", "di@north", 500);
+    let before = hub.window(None).wait().unwrap().positions;
+    assert_eq!((&before[0].ledger[..], before[0].net), ("annex", 500));
+    scheme.restore(&backups);
+    upgrade_the_centre();
+    assert_eq!(hub.window(None).wait().unwrap().positions, before, "a leg counts at another ledger");
 }

@@ -53,7 +53,8 @@ fn without_its_directory_a_bank_pays_but_calls_nothing_queued_or_refused() {
     scheme.queue("earlier", "bo@south", 1100, 0);
     world.cut(scheme.kernels[0], scheme.directory);
     scheme.pay(0, "plain", "bo@south", 1);
-    assert_eq!(scheme.queue("funded", "bo@south", 1, 9), "queued");
+    // A restore would lose the order, and so never give the notice that `queued` has its payer wait for.
+    assert_eq!(scheme.queue("funded", "bo@south", 1, 9), "committed");
     assert_eq!(scheme.fates(["funded"]), ["committed"]);
     assert_eq!(scheme.queue("short", "bo@south", 1100, 0), "later: unavailable");
     assert_eq!(scheme.fates(["earlier", "short"]), ["queued", "later: unavailable"]);

@@ -161,6 +161,12 @@ impl<'w> Scheme<'w> {
         while !escrow.prune(&through).wait().unwrap().done {}
     }
 
+    /// A row of the payroll `march`, as the command of version 0.6 sends it to the first bank.
+    fn row_of_0_6(&self, order: Order) -> Order {
+        let id = bank::row_id_of_0_6(&self.kernels[0].address_of("bank"), "march", order.account, &order.to);
+        Order { id, may_wait: true, ..order }
+    }
+
     fn in_an_hour(&self) -> Time {
         self.world.now() + HOUR
     }

@@ -93,7 +93,7 @@ fn a_pending_row_that_came_by_pay_keeps_its_payee_at_any_hub() {
         let (bank, worker) = (scheme.banks[0], scheme.screen_credits());
         bank.pay_row(order("march/000000000000000c", "cy@west", 1), None).wait().unwrap();
         let backups = scheme.back_up(NORTH);
-        bank.pay(Order { may_wait: true, ..order(BY_ALIAS, "bo@south", 300) });
+        bank.pay(scheme.row_of_0_6(order("", "bo@south", 300)));
         worker.next().wait().unwrap();
         if is_moved {
             world.restore(scheme.kernels[0], &backups[0].1);
@@ -116,7 +116,7 @@ fn a_restore_keeps_an_account_whose_rows_were_all_refunded() {
         let scheme = Scheme::new(&world);
         let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
         scheme.ledgers[1].freeze(1, None).wait().unwrap();
-        let row = Order { may_wait: true, ..order(BY_ALIAS, "bo@south", 300) };
+        let row = scheme.row_of_0_6(order("", "bo@south", 300));
         assert_eq!(
             fate(if is_by_pay { bank.pay(row) } else { bank.pay_row(row, None) }.wait()),
             "refunded frozen"
@@ -300,7 +300,7 @@ fn a_row_whose_escrow_was_cut_off_as_it_paid_is_not_paid_again_under_another_nam
 fn a_respelt_row_that_comes_by_pay_is_not_paid_again() {
     let world = World::new();
     let scheme = Scheme::new(&world);
-    let pay = |row: Order| fate(scheme.banks[0].pay(Order { may_wait: true, ..row }).wait());
+    let pay = |row: Order| fate(scheme.banks[0].pay(scheme.row_of_0_6(row)).wait());
     assert_eq!(pay(order(BY_ALIAS, "bo@south", 300)), "committed");
     assert_eq!(pay(order_to(BY_NUMBER, "south", 1, 300)), "error: paid_before");
     assert_eq!(pay(Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) }), "error: paid_before");
@@ -320,4 +320,23 @@ fn known_issue_a_name_that_has_passed_to_another_ledger_takes_its_paid_rows_alon
     connect(scheme.centre.escrow, "branch", scheme.ledgers[1]);
     let said = fate(scheme.banks[0].pay_row(order_to(BY_NUMBER, "branch", 1, 300), None).wait());
     assert!(said != "committed" || scheme.balances()[1] == 1300, "an unpaid payee is called paid");
+}
+
+#[test]
+fn a_payment_whose_id_only_looks_like_a_rows_is_no_row() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    // Times in microseconds have 16 digits.
+    for id in ["rent/1798761600000000", "rent/1801440000000000"] {
+        let rent = Order { may_wait: true, ..order(id, "bo@south", 300) };
+        assert_eq!(fate(scheme.banks[0].pay(rent).wait()), "committed");
+    }
+    assert_eq!(scheme.balances(), [400, 1600, 1000]);
+}
+
+#[test]
+fn a_row_of_0_6_has_the_id_that_its_command_gave() {
+    let ids = [order("", "B o@south", 1), order_to("", "south", 2, 1)]
+        .map(|it| bank::row_id_of_0_6("03a4e1c8c76b7600/bank", "march", 1, &it.to));
+    assert_eq!(ids, ["march/957be4cc1f1eb1a7", "march/e821c3e36c02f6d0"]);
 }

@@ -4,13 +4,13 @@ use crate::{requests::request, *};
 
 const REQUEST: &str = "request~south~x";
 
-struct Annex<'w> {
+pub struct Annex<'w> {
     kernel: Kernel,
     ledger: Remote<'w, Ledger>,
     bank: Remote<'w, Bank>,
 }
 
-fn split_north<'w>(scheme: &Scheme<'w>) -> Annex<'w> {
+pub fn split_north<'w>(scheme: &Scheme<'w>) -> Annex<'w> {
     let (world, centre, [kernel]) = (scheme.world, scheme.centre, scheme.world.kernels());
     let ledger = open_ledger(world, scheme.directory, kernel, "EUR");
     ledger.open_accounts(100, 2, OPENING, None).wait().unwrap();
@@ -106,4 +106,26 @@ fn the_first_bank_disowns_nothing_that_the_second_has_paid() {
     assert_eq!(fate(north.pay(Order { queue, amount: 6, ..rent }).wait()), "error: paid_before");
     assert_eq!(north.payment(100, "x", None).wait().map_err(code), Err("error: paid_before".into()));
     assert_eq!(fate(north.cancel(100, "x").wait()), "error: paid_before");
+}
+
+#[test]
+fn a_paid_order_is_not_called_queued_though_its_line_names_the_payees_ledger_otherwise() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let annex = split_north(&scheme);
+    let backup = world.backup(annex.kernel);
+    let queue = |id, amount, priority| {
+        let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority });
+        fate(annex.bank.pay(Order { account: 100, queue, ..order(id, "ed@north", amount) }).wait())
+    };
+    queue("paid", 5, 0);
+    world.advance(A_WHILE);
+    assert_eq!([queue("paid", 5, 0), queue("short", 5000, 9)], ["committed", "queued"]);
+    scheme.restore(&[(annex.kernel, backup)]);
+
+    let listed = annex.bank.queued(100, None, None).wait().unwrap().rows;
+    let listed = Vec::from_iter(listed.iter().map(|it| &it.id[..]));
+    assert_eq!((&listed[..], &queue("paid", 5, 0)[..]), (&["short"][..], "committed"));
+    assert_eq!(queue("paid", 6, 0), "error: paid_before");
+    assert_eq!(annex.ledger.balance(101).wait().unwrap().balance, OPENING + 5);
 }

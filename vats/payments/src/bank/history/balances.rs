@@ -6,7 +6,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{History, Line, OPEN, Period, Place, READ_AT_ONCE, Run, misfiled};
+use super::{History, Line, OPEN, Period, Place, READ_AT_ONCE, Run, misfiled, put_back};
 use crate::{
     PATIENCE, answer,
     bank::{Bank, THE_LEDGER},
@@ -57,11 +57,12 @@ pub(in crate::bank) async fn balance_at(bank: Ref<Bank>, account: u64, time: Tim
         _ => (OPEN, present),
     };
     let correction = correction(history, account, run.first, next_number, time).await;
+    let too_early = put_back::sum_since(history, account, next_number, after).await;
     history.read(|it| it.check_kept(after))?;
     if began_in != incarnation() {
         return Err(for_now("unavailable", "the bank was restored meanwhile"));
     }
-    Ok(before_next.wrapping_add(correction?))
+    Ok(before_next.wrapping_add(correction?).wrapping_sub(too_early))
 }
 
 /// Of those whose lines have balances. Every line before it counts.

@@ -1,0 +1,40 @@
+//! Version 0.7 gave a line that a recovery put back a running balance, though books come in any order, and did not mark it.
+//!
+//! So if it was ever restored, an account's lines up to the last whose time fell each count by their own time, as they did then.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{History, Period, Place, READ_AT_ONCE};
+
+impl History {
+    pub(in crate::bank) fn note_upgrade(&mut self) {
+        if !self.was_restored.contains(&0) {
+            self.was_restored.insert(&0, &vatkeep_sdk::kernel_may_have_lost_state());
+        }
+    }
+
+    fn last_put_back(&self, account: u64) -> Option<u64> {
+        let (number, _) = self.last_fall.get(&account)?;
+        (self.was_restored.get(&0) == Some(true)).then_some(number)
+    }
+}
+
+/// The sum of such lines that come before the line `next`, and are dated from `since` on.
+pub(super) async fn sum_since(history: Ref<History>, account: u64, next: u64, since: Time) -> i64 {
+    let Some(last) = history.read(|it| it.last_put_back(account)) else { return 0 };
+    let (end, period) = (next.min(last + 1), Period { since: Some(since), before: None });
+    let mut place = Place { run: history.read(|it| it.run_of(account, 0)), key: Default::default() };
+    let mut sum = 0_i64;
+    loop {
+        let (lines, rest) = history.read(|it| it.search(account, period, place, READ_AT_ONCE));
+        for (_, line) in lines {
+            if line.number >= end {
+                return sum;
+            }
+            sum = sum.wrapping_add(line.amount);
+        }
+        let Some(rest) = rest else { return sum };
+        place = rest;
+        sleep(Duration::ZERO).await;
+    }
+}
