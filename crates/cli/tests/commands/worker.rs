@@ -161,14 +161,27 @@ async fn rows_of_0_6_keep_their_keys_through_an_upgrade_and_later_ones_name_thei
 
 #[tokio::test]
 async fn a_row_keeps_the_key_that_a_worker_of_0_6_gave_it_after_its_vats_upgrade() {
+    take_over_from_a_worker_of_0_6("example:ledger").await;
+}
+
+#[tokio::test]
+#[should_panic = "a row has a second key"]
+async fn known_issue_a_row_that_a_worker_of_0_6_showed_after_an_upgrade_to_0_7_gets_a_second_key() {
+    let module = concat!(env!("CARGO_MANIFEST_DIR"), "/../../lab/comparison/0.7.0/ledger.wasm");
+    take_over_from_a_worker_of_0_6(module).await;
+}
+
+/// That worker outlasts its vat's upgrade to `module`.
+async fn take_over_from_a_worker_of_0_6(module: &str) {
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;
     let _kernel = shop.run(&at).await;
     deploy_0_6(&at, "ledger", "settlement/tests/0.6.0/ledger", "").await;
     at.ok("call ledger open_accounts 1 1 1000").await;
     let cursor = at.call("ledger statement").await["next"].take();
-    at.ok("vat upgrade ledger example:ledger").await;
+    at.ok(format_args!("vat upgrade ledger {module}")).await;
     at.ok("call ledger open_accounts 2 1 1000").await;
+    at.ok("vat upgrade ledger example:ledger").await;
     // What that worker leaves if it is stopped before the receiver's answer to the second row.
     std::fs::write(shop.dir.path().join("ledger.cursor"), cursor.as_str().unwrap()).unwrap();
     let key_of_0_6 = |account: u64| {
@@ -178,7 +191,8 @@ async fn a_row_keeps_the_key_that_a_worker_of_0_6_gave_it_after_its_vats_upgrade
 
     let (mut command, receiver) = worker(&shop, &at, "ledger", "http").await;
     let first = start(&shop, &mut command);
-    assert_eq!(Post::next(&receiver).await.answer(204, "").await["data"][0]["key"], key_of_0_6(2));
+    let told = Post::next(&receiver).await.answer(204, "").await;
+    assert_eq!(told["data"][0]["key"], key_of_0_6(2), "a row has a second key");
     at.ok("call ledger open_accounts 3 1 1000").await;
     let later = Post::next(&receiver).await;
     assert_ne!(later.body["data"][0]["key"], key_of_0_6(3));
