@@ -72,10 +72,15 @@ class Record:
         self.events[-1]["since"] = self.state["t0"]
         self.state["bumps"]["north"] -= 1
 
-    def miscount_today(self) -> None:
-        self.restore()
+    def show_controls(self, **controls: int) -> None:
         read = {"vat": "ledger", "method": "controls", "args": [1], "key": "forged"}
-        self.events.append(self.op("balance") | read | {"body": {"result": {"paid_today": 10**9}}})
+        self.events.append(self.op("balance") | read | {"body": {"result": controls}})
+
+    def forget_a_key_in_silence(self) -> None:
+        self.restore()
+        end = self.state["t0"]
+        repeat = {"t0": end + 1, "t1": end + 2, "body": {"result": None}}
+        self.events.append(self.op("pay", at_north) | repeat)
 
 
 def restored(forge: Callable[[Record], None]) -> Callable[[Record], None]:
@@ -155,7 +160,9 @@ FORGERIES = [
         "a key has one",
         restored(lambda r: r.events.append(r.op("pay", at_north) | {"body": {"result": None}})),
     ),
-    ("`paid_today`", Record.miscount_today),
+    ("an answer to a forgotten key", Record.forget_a_key_in_silence),
+    ("`paid_today`", restored(lambda r: r.show_controls(paid_today=10**9))),
+    ("only a restore makes a payment", lambda r: r.show_controls(paid_today=1, doubtful=1)),
     ("a bank's statement", lambda r: r.state["banks"]["north"]["statements"]["1"].pop()),
     (
         "each queued payment ends",

@@ -189,16 +189,15 @@ class Judge:
                     "an error has its fields", {"code", "effect", "message", "retry"} <= set(error(op)), op
                 )
             if op.get("body") and (earlier := first.setdefault(op["key"], op)) is not op:
+                is_same = (result(earlier), error(earlier)) == (result(op), error(op))
                 # A kernel that has gone back in time speaks only for the history that it has.
                 if self.forgotten(earlier, by=op["t1"]) or self.forgotten(op, by=earlier["t1"]):
-                    first[op["key"]] = max(earlier, op, key=lambda it: it["t1"])
+                    first[op["key"]] = later = max(earlier, op, key=lambda it: it["t1"])
+                    # The client libraries do not pass that field on.
+                    is_named = is_same or "restored" in later["body"] or "language" in later
+                    self.claim("an answer to a forgotten key names the restore", is_named, earlier, op)
                 else:
-                    self.claim(
-                        "a key has one outcome",
-                        (result(earlier), error(earlier)) == (result(op), error(op)),
-                        earlier,
-                        op,
-                    )
+                    self.claim("a key has one outcome", is_same, earlier, op)
             if (
                 error(op)
                 and op["method"]
@@ -640,6 +639,8 @@ class Judge:
                 is_right = 60 * len(answered) <= it["paid_today"] <= most
                 limit = self.joint({"t0": 0, "t1": op["t1"]})
                 self.claim("`paid_today` is what was paid today", is_right, op, own, limit=limit)
+                has_cause = not it.get("doubtful") or self.lost(name, 0, math.inf)
+                self.claim("only a restore makes a payment doubtful", has_cause, op)
 
     def statements(self) -> None:
         keys = "number", "amount", "balance", "id"

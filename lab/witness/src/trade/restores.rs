@@ -86,7 +86,8 @@ impl Trade<'_> {
         for escrow in escrows.filter(|it| kernels.len() > 1 && kernels.contains(&it.kernel)) {
             let status = self.site.operate(|| self.site.network.status(escrow.kernel)).await?;
             let alarms = status.alarms.into_iter().filter(|it| it.name == "joint_loss");
-            for ledger in alarms.flat_map(|it| it.subjects) {
+            let was_lost = |ledger: &String| kernels.iter().any(|it| it.to_string() == *ledger);
+            for ledger in alarms.flat_map(|it| it.subjects).filter(was_lost) {
                 self.site.change(escrow, "dismiss", json!([ledger])).await?;
             }
         }

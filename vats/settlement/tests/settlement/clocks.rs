@@ -152,6 +152,7 @@ fn a_line_says_that_its_time_is_a_guess_if_only_the_lost_disk_had_it() {
         let world = World::new();
         let market = Enrolled::new(&world);
         let backups = back_up(&world, &[market.banks[1]]);
+        let kept = statement(market.ledgers[1]).pop().unwrap();
         market.commit_one_leg("late", 10);
         world.advance(A_WHILE);
         world.heal();
@@ -165,6 +166,8 @@ fn a_line_says_that_its_time_is_a_guess_if_only_the_lost_disk_had_it() {
             world.advance(A_WHILE);
             let line = statement(market.ledgers[1]).swap_remove(shown.number as usize - 1);
             assert_is_dated_truly(&line, &shown);
+            let is_narrow = |(since, until)| Some(since) >= kept.at && until <= world.now();
+            assert!(line.between.is_none_or(is_narrow), "{line:?} says less than is known");
             guesses += usize::from(line.between.is_some());
         }
     }

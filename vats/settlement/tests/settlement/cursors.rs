@@ -47,6 +47,7 @@ fn restore_a_ledger_from_before_its_upgrade(is_escrow_upgraded: bool) {
     let earliest = before.between.map_or(before.at, |(since, _)| Some(since));
     assert!(earliest <= upgraded && upgraded < after.at, "a line has another key");
     assert_eq!(after.between.is_none(), is_escrow_upgraded);
+    assert!(before.at <= upgraded || !is_escrow_upgraded, "a line's likeliest time is on the wrong side");
 }
 
 #[test]

@@ -6,6 +6,16 @@ fn alarm_of(market: &Market) -> Option<u64> {
     market.alarms(market.hub).into_iter().find(|it| it.0 == "joint_loss").map(|it| it.1)
 }
 
+impl Market<'_> {
+    /// For the banks that were lost together with the hub, of which an alarm must tell.
+    #[track_caller]
+    pub fn dismiss_joint_losses(&self, banks: &[usize]) {
+        self.world.run();
+        assert_eq!(alarm_of(self).unwrap_or(0), banks.len() as u64);
+        banks.iter().for_each(|bank| self.escrow.dismiss(NAMES[*bank]).wait().unwrap());
+    }
+}
+
 #[test]
 fn a_payment_within_a_bank_is_lost_with_that_bank_and_its_hub_and_an_alarm_says_so_until_it_is_dismissed() {
     let world = World::new();

@@ -194,6 +194,7 @@ fn a_deal_that_both_backups_have_waits_for_its_payers_upgrade() {
         world.advance(A_WHILE);
         let end = if is_approved { Outcome::Committed } else { Outcome::Refunded };
         assert_eq!(market.outcome("x"), Some(end));
+        market.dismiss_joint_losses(&[1]);
         market.assert_nothing_frozen();
     }
 }

@@ -43,6 +43,8 @@ struct Run<'w> {
     answers: Vec<Status>,
     /// For each ID that has been sent, the places of the kernels that were lost since.
     lost_since: BTreeMap<usize, Vec<usize>>,
+    /// The place of each kernel that has been lost.
+    lost: Vec<usize>,
 }
 
 impl<'w> Run<'w> {
@@ -99,6 +101,7 @@ impl<'w> Run<'w> {
             calls: Vec::new(),
             answers: Vec::new(),
             lost_since: BTreeMap::new(),
+            lost: Vec::new(),
         }
     }
 
@@ -126,6 +129,7 @@ impl<'w> Run<'w> {
         self.collect();
         self.calls.retain(|(its, _)| *its != place);
         self.lost_since.values_mut().for_each(|it| it.push(place));
+        self.lost.push(place);
         let backups = &mut self.backups[place];
         backups.truncate(self.rng.usize(1..=backups.len()));
         self.world.restore(self.kernels[place], backups.last().unwrap());
@@ -235,9 +239,12 @@ impl<'w> Run<'w> {
             terms.sort_unstable();
             assert_eq!(*legs, terms, "{id} is not paid once and whole");
         }
-        for (escrow, ..) in self.escrows.iter().filter(|_| self.losses != Losses::InTurn) {
-            for connection in escrow.ledgers(None, None).wait().unwrap().rows {
-                escrow.dismiss(connection.ledger).wait().unwrap();
+        // Any other alarm of a joint loss is a false one.
+        for (escrow, place, _) in self.escrows.iter().filter(|_| self.losses != Losses::InTurn) {
+            let were_both_lost =
+                |other| other != *place && [other, *place].iter().all(|it| self.lost.contains(it));
+            for ledger in (0..self.ledgers.len()).filter(|ledger| were_both_lost(ledger + 1)) {
+                escrow.dismiss(ledger.to_string()).wait().unwrap();
             }
         }
         for &kernel in &self.kernels {

@@ -223,10 +223,7 @@ impl<'w> Market<'w> {
         // Earlier versions have no such list.
         assert_eq!(self.escrow.unfinished(None, None).wait().map_or(Vec::new(), |page| page.rows), []);
         assert_eq!(self.world.suspended_calls(self.hub), []);
-        // That one is for the operator to dismiss, and freezes nothing.
-        let alarms =
-            |kernel| Vec::from_iter(self.alarms(kernel).into_iter().filter(|it| it.0 != "joint_loss"));
-        assert_eq!([self.hub, self.banks[0], self.banks[1]].map(alarms), [[], [], []]);
+        assert_eq!([self.hub, self.banks[0], self.banks[1]].map(|kernel| self.alarms(kernel)), [[], [], []]);
     }
 }
 

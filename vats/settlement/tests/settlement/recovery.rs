@@ -110,6 +110,8 @@ fn any_parties_but_one_are_lost_and_get_back_their_payments_and_refunds() {
         }
         market.pay("new", 5);
         assert_eq!(market.balances(), [395, 1605]);
+        let is_lost_with_the_hub = |bank: &usize| lost & 1 == 1 && lost >> (bank + 1) & 1 == 1;
+        market.dismiss_joint_losses(&Vec::from_iter((0..2).filter(is_lost_with_the_hub)));
         market.assert_nothing_frozen();
     }
 }
@@ -257,6 +259,7 @@ fn a_party_with_no_backup_is_rebuilt_with_its_key_and_says_that_it_lacks_that() 
     assert!(market.escrow.status("x").wait().unwrap().unwrap().applied);
     market.pay("y", 5);
     assert_eq!(market.balances(), [985, 1015]);
+    market.dismiss_joint_losses(&[0]);
     market.assert_nothing_frozen();
 }
 
@@ -333,6 +336,7 @@ fn a_ledger_that_opens_without_the_only_one_that_has_a_payment_does_not_pay_it_a
     world.advance(A_WHILE);
     spare.pay("x", 10);
     assert_eq!(market.balances(), [989, 1010]);
+    market.dismiss_joint_losses(&[0]);
     market.assert_nothing_frozen();
 }
 
@@ -520,6 +524,7 @@ fn a_backup_from_before_its_party_was_enrolled_needs_only_that_again() {
     world.advance(A_WHILE);
     market.refuses("z", Cause::NotAllowed);
     assert_eq!(market.balances(), [890, 1110]);
+    market.dismiss_joint_losses(&[0]);
     market.assert_nothing_frozen();
 }
 
