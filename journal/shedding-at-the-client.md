@@ -39,3 +39,6 @@ The first version let them all go when that try's call gave up, into a kernel th
 ## Not done
 
 A burst is written whole until the first ping is late, which takes 350 to 550 ms.
+
+It has not been shown to cure `starved-escrow`. Both runs were on a machine with four or more waiting threads for each core, kept every invariant, and were void, since the generator ran late.
+In their last 10 s they refused 91% before the port could refuse, and 68% after. The control with no burst also failed there, for 0.7.0 too, so the escrow was short of CPU throughout.
