@@ -5,11 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{listings::MAX_PAGE_ROWS, refuse};
-use crate::{
-    Kernel,
-    admin::{AdminError, LostUrls, Page, Paging, UrlId},
-};
+use super::{Operator, listings::MAX_PAGE_ROWS, refuse};
+use crate::admin::{AdminError, LostUrls, Page, Paging, UrlId};
 
 /// Where the roster's table has a row: a byte that is 1 if there may be others, and then each ID, in order.
 const LOST: u8 = 5;
@@ -20,17 +17,17 @@ fn decode(id: &StoredId) -> UrlId {
     UrlId(u64::from_be_bytes(*id))
 }
 
-impl Kernel {
+impl Operator {
     /// Whether there may be others, and those that are known.
     fn lost_row(&mut self) -> (bool, &[StoredId]) {
-        let row = self.operator.db.roster.get(&LOST).and_then(|row| row.split_first());
+        let row = self.db.roster.get(&LOST).and_then(|row| row.split_first());
         row.map_or((false, &[]), |(flag, ids)| (*flag == 1, ids.as_chunks().0))
     }
 
     fn save_lost_row(&mut self, may_be_more: bool, ids: &BTreeSet<UrlId>) {
         let mut row = vec![u8::from(may_be_more)];
         row.extend(ids.iter().flat_map(|id| id.0.to_be_bytes()));
-        self.operator.db.roster.put(LOST, row.into());
+        self.db.roster.put(LOST, row.into());
     }
 
     fn lost_ids(&mut self) -> BTreeSet<UrlId> {
@@ -46,28 +43,18 @@ impl Kernel {
         self.lost_row().1.binary_search(&id.0.to_be_bytes()).is_ok()
     }
 
-    /// For a store that may be from before these were pinned. Any that it lacks is lost, unless it is `taken_back`.
-    /// It may wait for the disk.
-    pub fn recall_pins(&mut self, pinned: &BTreeSet<UrlId>, taken_back: &BTreeSet<UrlId>) {
+    /// Adds those that are `missing`, and forgets those that were `taken_back`. Returns how many are new.
+    pub(super) fn note_lost_urls(&mut self, missing: BTreeSet<UrlId>, taken_back: &BTreeSet<UrlId>) -> usize {
         let known = self.lost_ids();
-        let mut lost = &known - taken_back;
-        for &id in pinned.difference(taken_back) {
-            match self.survey().find_url(id) {
-                Some(token) => _ = self.with_clients(|clients| clients.cancel_lease(token)),
-                None => _ = lost.insert(id),
-            }
-        }
+        let lost = &(&known - taken_back) | &missing;
         if lost != known {
             let may_be_more = self.lost_row().0;
             self.save_lost_row(may_be_more, &lost);
         }
-        if let count @ 1.. = lost.difference(&known).count() {
-            self.record_action(format!("find that a restore has lost pinned URLs: {count}"));
-        }
+        lost.difference(&known).count()
     }
 
-    /// For a restored store that cannot learn of every pin.
-    pub fn doubt_lost_urls(&mut self) {
+    pub(super) fn doubt_lost_urls(&mut self) {
         let ids = self.lost_ids();
         self.save_lost_row(true, &ids);
     }
@@ -81,15 +68,12 @@ impl Kernel {
     }
 
     /// A copy that was away may name more at any time, so the operator says how many they have `seen`.
-    pub(super) fn dismiss_lost_urls(&mut self, seen: u64) -> Result<(), AdminError> {
+    /// Returns them, unless there was nothing to dismiss.
+    pub(super) fn take_lost_urls(&mut self, seen: u64) -> Result<Option<BTreeSet<UrlId>>, AdminError> {
         let ids = self.lost_ids();
         if ids.len() as u64 != seen {
             return refuse("the list has changed meanwhile; see `vatkeep url lost` again");
         }
-        if self.operator.db.roster.remove(&LOST).is_some() {
-            self.clients.url_news.borrow_mut().ended.extend(ids);
-            self.record_action(format!("dismiss the pinned URLs that a restore lost: {seen}"));
-        }
-        Ok(())
+        Ok(self.db.roster.remove(&LOST).map(|_| ids))
     }
 }

@@ -209,7 +209,7 @@ impl Kernel {
             Command::Head => Answer::Head(self.operator.db.head.get(&0).cloned().unwrap_or_default()),
             Command::Urls { paging } => Answer::Urls(self.survey().list_urls(paging)),
             Command::KeyedUrls { paging } => Answer::KeyedUrls(self.survey().list_keyed_urls(paging)),
-            Command::LostUrls { paging } => Answer::LostUrls(self.list_lost_urls(paging)),
+            Command::LostUrls { paging } => Answer::LostUrls(self.operator.list_lost_urls(paging)),
             Command::Sources { paging } => {
                 let limit = (paging.limit as usize).clamp(1, listings::MAX_PAGE_ROWS);
                 Answer::Sources(self.clients.sources(paging.from, limit))
@@ -442,7 +442,7 @@ impl Kernel {
         Status {
             to_rebuild,
             are_urls_suspended,
-            lost_urls: self.lost_urls(),
+            lost_urls: self.operator.lost_urls(),
             is_overloaded: self.door_level().is_some(),
             ..self.survey().status(drained_per_s, alarms, audit, is_stalled)
         }

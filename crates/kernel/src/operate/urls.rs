@@ -42,8 +42,58 @@ impl crate::Kernel {
         self.clients.url_news.take()
     }
 
+    pub fn are_urls_suspended(&self) -> bool {
+        self.clients.are_urls_suspended
+    }
+
+    /// Call it before any request.
+    pub fn suspend_urls(&mut self, why: &str) {
+        self.operator.begin_suspension();
+        self.load_suspension();
+        self.record_action(format!("suspend every URL, since {why}"));
+    }
+
+    pub(super) fn keep_urls(&mut self) {
+        if self.operator.end_suspension() {
+            self.load_suspension();
+            self.record_action("keep the URLs that a restore suspended".into());
+        }
+    }
+
+    pub(crate) fn load_suspension(&mut self) {
+        self.clients.set_suspended(self.operator.has_suspended_urls());
+    }
+
+    /// For a store that may be from before these were pinned. Any that it lacks is lost, unless it is `taken_back`.
+    /// It may wait for the disk.
+    pub fn recall_pins(&mut self, pinned: &BTreeSet<UrlId>, taken_back: &BTreeSet<UrlId>) {
+        let mut missing = BTreeSet::new();
+        for &id in pinned.difference(taken_back) {
+            match self.survey().find_url(id) {
+                Some(token) => _ = self.with_clients(|clients| clients.cancel_lease(token)),
+                None => _ = missing.insert(id),
+            }
+        }
+        if let count @ 1.. = self.operator.note_lost_urls(missing, taken_back) {
+            self.record_action(format!("find that a restore has lost pinned URLs: {count}"));
+        }
+    }
+
+    /// For a restored store that cannot learn of every pin.
+    pub fn doubt_lost_urls(&mut self) {
+        self.operator.doubt_lost_urls();
+    }
+
+    pub(super) fn dismiss_lost_urls(&mut self, seen: u64) -> Result<(), AdminError> {
+        if let Some(ids) = self.operator.take_lost_urls(seen)? {
+            self.clients.url_news.borrow_mut().ended.extend(ids);
+            self.record_action(format!("dismiss the pinned URLs that a restore lost: {seen}"));
+        }
+        Ok(())
+    }
+
     pub(super) fn url_with_id(&mut self, id: UrlId) -> Result<Token, AdminError> {
-        if self.is_url_lost(id) {
+        if self.operator.is_url_lost(id) {
             return refuse(format!("a restore has lost {id}; see `vatkeep url lost`"));
         }
         let found = self.survey().find_url(id);

@@ -327,7 +327,7 @@ fn tables_that_disagree_or_hold_garbage_are_caught() {
     catches("5: a reference came back as another", Kind::Churn, |it, op| it.answer(op, Answer::Value(1)));
     catches("5: imports and exports differ", Kind::Swap, |it, _| it.tables(0).peers[0].exports += 1);
     catches("5: imports and exports differ", Kind::Swap, |it, _| {
-        it.tables(0).peers[0].export_digest.push('0')
+        it.tables(0).peers.iter_mut().find(|table| table.exports > 0).unwrap().export_digest.push('0')
     });
     catches("5: an import is garbage", Kind::Swap, |it, _| {
         it.tables(0).peers.iter_mut().for_each(|table| table.imports += 1);
