@@ -93,6 +93,11 @@ enum Line {
     },
     /// These boots may have confirmed what their file could not take.
     Holed(Vec<u64>),
+    /// A process of one of several copies keeps the file with this ID. It may lead while any other copy is away.
+    KeptBy {
+        process: u64,
+        list: String,
+    },
 }
 
 #[derive(Default)]
@@ -192,6 +197,11 @@ fn list_holes(dir: &Dir, running: u64) -> Result<()> {
     let mut boots = Coverage::read(dir)?.boots_listed_in(&list_id(dir)?);
     boots.retain(|boot| *boot != running);
     append(dir, encode([Line::Holed(boots)]).as_bytes())
+}
+
+fn name_list(dir: &Dir) -> Result<()> {
+    let process = u64::from_le_bytes(crate::key::random());
+    append(dir, encode([Line::KeptBy { process, list: list_id(dir)? }]).as_bytes())
 }
 
 impl Dir {
@@ -319,8 +329,13 @@ impl Shared {
     }
 
     pub async fn keep_fetching_revocations(self: Arc<Self>) {
+        let mut is_named = false;
         loop {
-            self.fetch_from_each(self.other_copies()).await;
+            let others = self.other_copies();
+            if !is_named && !others.is_empty() {
+                is_named = self.with_dir(name_list).await.is_ok();
+            }
+            self.fetch_from_each(others).await;
             sleep(ASK_EVERY).await;
         }
     }

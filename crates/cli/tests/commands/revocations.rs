@@ -186,6 +186,29 @@ async fn a_restored_copy_that_serves_beside_a_new_one_suspends_urls() {
     restore_at_a_copy_that_was_away(true).await;
 }
 
+#[tokio::test]
+async fn a_restore_suspends_urls_if_the_copies_that_went_on_without_it_have_lost_their_lists() {
+    let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
+    network.start_all().await.unwrap();
+    let first = network.ready(0).await.unwrap();
+    let others = Vec::from_iter(network.slots().into_iter().filter(|it| *it != first));
+    let at = At(network.dir(first));
+    at.ok("copies status --wait").await;
+    let root = at.ok("vat deploy ledger example:ledger").await;
+    at.ok("backup saved").await;
+    let list = at.0.join("urls.revoked");
+    let names_each_copy = || fs::read_to_string(&list).unwrap().matches("kept_by").count() == 3;
+    eventually_within(20, async || names_each_copy()).await;
+    network.kill(first);
+    let second = At(network.dir(network.ready(0).await.unwrap()));
+    second.ok(format_args!("url revoke {} --yes", id(&root))).await;
+
+    lose_and_restore(&network, &at, "saved --new-incarnation").await;
+    others.iter().for_each(|slot| fs::remove_file(network.dir(*slot).join("urls.revoked")).unwrap());
+    network.start_all().await.unwrap();
+    assert_suspended(&At(network.dir(network.ready(0).await.unwrap())), &root).await;
+}
+
 async fn restore_at_a_copy_that_was_away(serves_in_a_pair: bool) {
     let (network, first, away) = three_copies().await;
     let at = At(network.dir(away));

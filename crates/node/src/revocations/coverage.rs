@@ -3,6 +3,8 @@
 //! A boot confirms nothing until its own copy's list has its [`Line::Led`], and each later line that is due. So that one
 //! file is whole for that boot, and no copy of the file is known to be. The lists are whole if the files of the backup's
 //! boot, and of every boot that the store has not accounted for, are among them.
+//!
+//! The copies that are left may never have heard of a boot. So each process of a copy counts as one, for any that it led.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -54,6 +56,7 @@ impl Coverage {
                 self.lists.insert(boot, list);
                 self.settled.insert(boot, settles);
             }
+            Line::KeptBy { process, list } => _ = self.lists.insert(process, Some(list)),
             Line::Holed(boots) => self.holed.extend(boots),
             Line::Listed(boot) => _ = self.lists.entry(boot).or_default(),
             Line::Follows { ends, .. } => {

@@ -58,6 +58,7 @@ impl Memory {
             | Line::Unheard(_)
             | Line::Heard(_)
             | Line::Led { .. }
+            | Line::KeptBy { .. }
             | Line::Holed(_) => {}
         })?;
         Ok(memory)
