@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use vatkeep_client::{Admin, Ref};
 use vatkeep_rig::{
     Programs,
-    examples::{Leg, Recovery, Settlement, Status, for_each_row},
+    examples::{Decision, Leg, Recovery, Settlement, Status, for_each_row},
     waits::POLL,
 };
 
@@ -67,23 +67,42 @@ async fn until(site: &Site, kernel: usize, party: Ref, has_come: fn(&Recovery) -
 
 /// Once the faults and the load have ended.
 pub async fn finish(site: &Site) -> Result<()> {
-    let mut funded = HashSet::default();
-    for kernel in (0..site.workload.kernels).filter(|it| site.is_home(*it) && site.workload.loses(*it)) {
+    let is_lost_here = |kernel: &usize| site.is_home(*kernel) && site.workload.loses(*kernel);
+    let lost = Vec::from_iter((0..site.workload.kernels).filter(is_lost_here));
+    for &kernel in &lost {
         let urls = site.directory(kernel);
         for program in urls.escrows.iter().chain(&urls.ledgers) {
             until(site, kernel, program.example, Recovery::is_over).await?;
         }
-        for program in &urls.escrows {
+    }
+    // A deal is funded again only some time after each of its ledgers has recovered too.
+    loop {
+        let pending = pending_at(site, &lost).await?;
+        if pending.is_empty() {
+            return Ok(());
+        }
+        let funded = pending.iter().filter(|status| status.funded);
+        let funded: HashSet<u64> = funded.map(|status| site.operation(&status.id)).collect::<Result<_>>()?;
+        let deals = Plan::new(&site.workload).filter(|op| funded.contains(&op.id)).take(funded.len());
+        try_join_all(deals.map(|op| repeat(site, op))).await?;
+        sleep(POLL).await;
+    }
+}
+
+/// The settlements with no outcome at these kernels' escrows.
+async fn pending_at(site: &Site, kernels: &[usize]) -> Result<Vec<Status>> {
+    let mut pending = Vec::new();
+    for &kernel in kernels {
+        for program in &site.directory(kernel).escrows {
             let note = |status: Status| {
-                funded.extend(status.funded.then_some(site.operation(&status.id)?));
+                pending.extend(Some(status).filter(|it| it.outcome == Decision::Pending));
                 Ok(())
             };
             for_each_row(&site.kernels[kernel].client, program.example, "unfinished", ().into(), note)
                 .await?;
         }
     }
-    let deals = Plan::new(&site.workload).filter(|op| funded.contains(&op.id)).take(funded.len());
-    try_join_all(deals.map(|op| repeat(site, op))).await.map(drop)
+    Ok(pending)
 }
 
 /// By tellers, since a restore may have taken its URLs of the ledgers.
