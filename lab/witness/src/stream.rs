@@ -129,6 +129,8 @@ impl Stream {
     fn deliver(&self, line: &str) -> Option<()> {
         let mut answer: serde_json::Map<String, Value> = serde_json::from_str(line).ok()?;
         let waiting = self.open.lock().as_mut()?.waiting.remove(&answer.remove("id")?.as_u64()?)?;
+        // It may stand beside any answer.
+        answer.remove("restored");
         let _gave_up = waiting.send(serde_json::from_value(answer.into()).ok()?);
         Some(())
     }

@@ -97,6 +97,7 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
     };
     stage.go_back(B, &early_ledger).await?;
     if upgrade.is_some() {
+        stage.site.network.keep_urls(B).await?;
         upgrade_examples(&stage.site, B, [false, true]).await?;
         directory.enrol(&stage.site, &market.ledgers[PAYER], "ledger").await?;
     }
@@ -106,6 +107,7 @@ async fn tell(stage: &mut Stage, market: Market, upgrade: Option<&Upgrade>) -> R
 
     stage.go_back(A, &empty_escrow).await?;
     if upgrade.is_some() {
+        stage.site.network.keep_urls(A).await?;
         upgrade_examples(&stage.site, A, [true, false]).await?;
         directory.enrol(&stage.site, &market.escrow, "escrow").await?;
     }

@@ -114,7 +114,7 @@ pub async fn until_whole(site: &Site, kernel: usize) -> Result<()> {
     };
     let mode = until(&format!("kernel {kernel} to be whole"), settled).await?;
     ensure!(mode == Mode::Running, "kernel {kernel} is fenced, so a peer saw something that was not durable");
-    site.network.keep_urls(kernel).await
+    Ok(())
 }
 
 /// Returns when the kernel became ready for good. A write that met the full disk may be reported after the disk has room

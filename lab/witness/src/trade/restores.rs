@@ -189,6 +189,7 @@ impl Trade<'_> {
         }
         for &kernel in kernels {
             until_whole(site, kernel).await?;
+            network.keep_urls(kernel).await?;
         }
         Ok(())
     }
