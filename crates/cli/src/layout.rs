@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use vatkeep_node::{Dir, History, Roster, files};
 
 use crate::operator::Operator;
-use crate::place::Place;
+use crate::place::{DEFAULT_PORT, Place};
 
 /// It is in the directory once the operator has accepted a single copy.
 const ACCEPTED: &str = "one-copy";
@@ -22,7 +22,9 @@ pub struct OneCopy {
 
 fn is_on_one_machine(roster: &Roster) -> bool {
     let addresses = roster.members.iter().flat_map(|member| &member.addresses);
-    addresses.flat_map(|address| address.parse::<Place>()).all(|place| place.is_loopback())
+    // A member may use a port that no place can have.
+    let hosts = addresses.filter_map(|address| Some(address.rsplit_once(':')?.0));
+    hosts.flat_map(|host| Place::new(host, DEFAULT_PORT)).all(|place| place.is_loopback())
 }
 
 impl OneCopy {

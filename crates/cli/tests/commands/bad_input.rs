@@ -78,8 +78,12 @@ async fn no_command_takes_one_copy_beyond_its_machine_unasked() {
     let mut shop = Workshop::new();
     let far = shop.home("far");
     let card = far.ok("init --address far.example:7400 --one-copy").await;
-    for (nth, line) in ["member add card", "member set k1 --address k1.example:7400"].into_iter().enumerate()
-    {
+    let lines = [
+        "member add card",
+        "member set k1 --address k1.example:7400",
+        "member set k2 --address k2.example:65535",
+    ];
+    for (nth, line) in lines.into_iter().enumerate() {
         let at = shop.init(&format!("k{nth}")).await;
         at.put("card", &card);
         let before = at.ok("member list").await;
