@@ -42,7 +42,10 @@ struct Books {
     /// Each ledger at its home, and at the escrow.
     ledgers: Vec<(Url, Url)>,
     seed: u64,
-    told: RefCell<BTreeMap<u64, Answer>>,
+    /// Each answer, with its key.
+    told: RefCell<BTreeMap<u64, (String, Answer)>>,
+    /// Several copies have yet to be killed at once, after which the escrow may be unable to measure the outage.
+    awaits_blackout: Cell<bool>,
     verdict: RefCell<Verdict>,
 }
 
@@ -65,7 +68,9 @@ pub async fn run(program: &Path, copies: usize, seed: u64, earlier: Option<&Upgr
     for (place, (_, ledger)) in ledgers.iter().enumerate() {
         site.change(&escrow, "connect", json!([place.to_string(), ledger.argument()])).await?;
     }
-    let books = Books { site, escrow, ledgers, seed, told: RefCell::default(), verdict: RefCell::default() };
+    let (told, verdict) = Default::default();
+    let awaits_blackout = Cell::new(earlier.is_some() && copies > 1);
+    let books = Books { site, escrow, ledgers, seed, told, awaits_blackout, verdict };
     let done = books.age(earlier.map(|_| program)).await;
     done.map_err(|error| anyhow!("{error:#}{}", books.site.deaths()))?;
     Ok(books.verdict.take())
@@ -81,6 +86,7 @@ impl Books {
             }
             if let Some(program) = later {
                 self.migrate(program).await?;
+                self.awaits_blackout.set(false);
             }
             self.strike(&strikes).await
         };
@@ -109,20 +115,33 @@ impl Books {
         (id, args)
     }
 
+    /// Gives the last key that it used.
+    async fn first_answer(&self, number: u64) -> Result<(String, Answer)> {
+        let (mut key, args) = self.args(number);
+        loop {
+            let may_meet_blackout = self.awaits_blackout.get();
+            let answer = self.site.ask(0, &self.escrow.call("settle", args.clone(), Some(&key))).await?;
+            let is_unmeasured = matches!(&answer, Answer::Error(error) if error.message.contains("could not measure an outage"));
+            if !(may_meet_blackout && is_unmeasured) {
+                return Ok((key, answer));
+            }
+            key = random_id(&mut Rng::new());
+        }
+    }
+
     /// Settles, and then asks about an earlier settlement, whose rows have long left memory.
     async fn settle(&self, number: u64) -> Result<()> {
-        let (id, args) = self.args(number);
-        let answer = self.site.ask(0, &self.escrow.call("settle", args, Some(&id))).await?;
+        let (key, answer) = self.first_answer(number).await?;
         let commits = answer.result().is_some_and(|it| it["outcome"] == "committed" && it["applied"] == true);
         self.verdict
             .borrow_mut()
             .require(Money, "a funded settlement commits", commits, || format!("{answer:?}"));
-        self.told.borrow_mut().insert(number, answer);
+        self.told.borrow_mut().insert(number, (key, answer));
         let earlier = fastrand::u64(..=number);
-        let Some(told) = self.told.borrow().get(&earlier).cloned() else { return Ok(()) };
+        let Some((key, told)) = self.told.borrow().get(&earlier).cloned() else { return Ok(()) };
         let (id, args) = self.args(earlier);
         let (promise, claim, line) = match number % 3 {
-            0 => (Keys, "an old key has its outcome", self.escrow.look_up(&id)),
+            0 => (Keys, "an old key has its outcome", self.escrow.look_up(&key)),
             1 => (Money, "an old ID has its outcome", self.escrow.call("settle", args, None)),
             _ => (NothingEarly, "an old status is read", self.escrow.call("status", json!([id]), None)),
         };
