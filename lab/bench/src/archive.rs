@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::de::IgnoredAny;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
-use vatkeep_archive::{Credentials, Time};
+use vatkeep_archive::Credentials;
 use vatkeep_client::Json;
 use vatkeep_node::{ArchiveSettings, Dir};
 
@@ -188,7 +188,10 @@ impl Run<'_> {
         self.restart(None).await?;
         for (what, name) in [("restore_archive", "log"), ("restore_fresh_archive", "rows")] {
             let archive = block_in_place(|| self.settings(name).open(&self.dir(), self.rig.network.id(HUB)))?;
-            let point = block_in_place(|| archive.find(Time::LATEST, None))?;
+            // `archive.end` vouches only for the archive that was used last, so this names its time, as `--at` does.
+            let stretches = block_in_place(|| archive.stretches())?;
+            let last = stretches.iter().rfind(|it| it.bytes.is_some()).context("the archive has no rows")?;
+            let point = block_in_place(|| archive.find(last.until, None))?;
             let fill = |disk, options| archive.restore(&point, disk, options, &drop);
             speed(
                 what,
