@@ -93,3 +93,38 @@ def test_a_greenlet_that_waits_under_tls_lets_the_others_run() -> None:
         assert silent.recv(1) and not connecting.ready()
     """
     run("", "", program)
+
+
+@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True)
+def test_known_issue_a_worker_hangs_if_the_librarys_thread_was_waiting_to_run_at_the_fork(
+    cluster: Cluster,
+) -> None:
+    forking = """if True:
+        import ctypes, functools, operator
+        echo("loading")
+        # As uWSGI does, this keeps the interpreter's lock from its work until the fork.
+        libc = ctypes.PyDLL(None)
+        steps = [functools.partial(libc.sleep, 2), libc.fork, functools.partial(libc.alarm, 5)]
+        _, worker, _ = map(operator.methodcaller("__call__"), steps)
+        if not worker:
+            echo("worker")
+            os._exit(0)
+        libc.alarm(0)
+        assert os.wait()[1] == 0
+    """
+    run(cluster.address(0), cluster.deploy_probe().token, LOADING, forking)
+
+
+@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True)
+def test_known_issue_a_client_from_before_eventlets_patch_cannot_wait_for_a_leader() -> None:
+    program = """if True:
+        import contextlib, socket, eventlet, vatkeep
+        unserved = [socket.socket(), socket.socket()]
+        for copy in unserved:
+            copy.bind(("127.0.0.1", 0))
+        client = vatkeep.Client(["%s:%d" % copy.getsockname() for copy in unserved], timeout_s=1)
+        eventlet.monkey_patch()
+        with contextlib.suppress(vatkeep.Refused):
+            client.call(vatkeep.Ref("a" * 32), "echo")
+    """
+    run("", "", program)
