@@ -6,6 +6,7 @@ mod errand;
 mod history;
 mod intake;
 mod log;
+mod meanings;
 mod notices;
 mod orders;
 mod payrolls;
@@ -146,6 +147,11 @@ pub struct Bank {
     /// The long ones of each order.
     #[map(name = "waits")]
     waits: Map<OrderKey, Vec<waits::Wait>>,
+    /// These two are kept for ever. The escrow that paid each payroll's row, from version 0.8 on.
+    #[map(name = "row_escrows")]
+    row_escrows: Map<OrderKey, String>,
+    #[map(name = "confirmed_names")]
+    confirmed_names: Map<meanings::Meaning, ()>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -162,6 +168,8 @@ pub struct Bank {
     spelt: Option<String>,
     #[serde(default, rename = "backlog")]
     backlog: backlog::Backlog,
+    #[serde(default, rename = "has_left_a_hub")]
+    has_left_a_hub: bool,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -196,7 +204,10 @@ impl Companion for Bank {
 
     fn take_note(&mut self, this: Ref<Self>, note: Note) {
         match note {
-            Note::Join(hub) => self.hub = Some(hub),
+            Note::Join(hub) => {
+                self.has_left_a_hub |= self.hub.as_ref().is_some_and(|former| *former != hub);
+                self.hub = Some(hub);
+            }
             Note::Aliases(changes) => {
                 changes.iter().for_each(|(alias, holder)| self.set_alias(alias, holder.as_ref()))
             }
@@ -322,6 +333,9 @@ impl Vat for Bank {
             offers: Map::new(),
             passed_on: Map::new(),
             waits: Map::new(),
+            row_escrows: Map::new(),
+            confirmed_names: Map::new(),
+            has_left_a_hub: false,
             newcomers: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
@@ -383,11 +397,13 @@ impl Bank {
 
     /// Answers with the outcome, or once the directory has an order for the queue. It may be repeated.
     pub async fn pay(this: Ref<Self>, order: Order) -> Result<Payment> {
-        let take = async |arrival| match payrolls::is_row(&order) {
+        let is_row = payrolls::is_row(&order);
+        let take = async |arrival| match is_row {
             true => payrolls::pay_plainly(this, &order, arrival).await,
             false => intake::pay(this, &order, arrival).await,
         };
-        intake::receive(this, &order, take).await
+        let payment = intake::receive(this, &order, take).await?;
+        if is_row { meanings::vouch_for(this, payment).await } else { Ok(payment) }
     }
 
     /// As `pay`, for a row of a payroll. If that has paid the payee before, on any terms, this gives that payment.
@@ -398,8 +414,8 @@ impl Bank {
         others: Option<Vec<(u64, String)>>,
     ) -> Result<Payment> {
         let others = &others.unwrap_or_default();
-        intake::receive(this, &order, async |arrival| payrolls::pay(this, &order, others, arrival).await)
-            .await
+        let take = async |arrival| payrolls::pay(this, &order, others, arrival).await;
+        meanings::vouch_for(this, intake::receive(this, &order, take).await?).await
     }
 
     /// The accounts that have sent rows of a payroll.

@@ -11,6 +11,7 @@ use super::{
     history::Kind,
     intake::{self, Arrival, draft},
     log::{self, State},
+    meanings::{MOVED, addresses_of, check_paid, vouch_for},
     orders::{paid_before, refunded_before, send},
     sendings::{IdState, id_state, prospect},
     survey::surveyed_hub,
@@ -21,7 +22,6 @@ use crate::{
     companion::{be_informed, catch_up, write},
     for_now,
     hub::{self, Switch, SwitchCalls},
-    is_lasting,
     messages::{Outcome, REFUNDED_BEFORE, Side, Unended},
     ms_since, refusal,
 };
@@ -104,15 +104,21 @@ impl Bank {
 
     /// A spare hub may give the name to another ledger.
     pub(super) fn locate_payee(&mut self, line: &Line, escrow: &String) {
-        if let (Some(name), Some(payee)) = (line.id.as_deref().and_then(payroll_of), &line.payee) {
+        if let (Some(id), Some(payee)) = (&line.id, &line.payee)
+            && let Some(name) = payroll_of(id)
+        {
+            self.row_escrows.insert(&(line.account, id.clone()), escrow);
             let address = self.locate(&payee.ledger, Some(escrow), line.number);
             self.payroll_ledgers.insert(&(name.to_owned(), payee.ledger.clone(), escrow.clone()), &address);
         }
     }
 
     /// Each address that the ledger of a paid row may have. There is none if only its name is left.
-    fn locate_paid(&mut self, row: &Payment) -> Vec<Promise<String>> {
+    pub(super) fn locate_paid(&mut self, row: &Payment) -> Vec<Promise<String>> {
         let (name, ledger) = (payroll_of(&row.id).unwrap_or_default().to_owned(), &row.payee.ledger);
+        if let Some(escrow) = self.row_escrows.get(&row.key()) {
+            return vec![self.locate(ledger, Some(&escrow), 0)];
+        }
         let lines = self.history.read(|history| history.lines_of(&row.id, row.account, Kind::Debits));
         let known = self.payroll_ledgers.iter_from(&(name.clone(), ledger.clone(), String::new()));
         let known = Vec::from_iter(known.take_while(|(it, _)| it.0 == name && it.1 == *ledger));
@@ -226,18 +232,23 @@ pub(super) async fn know_all_rows(bank: Ref<Bank>) -> Result<()> {
     bank.read(|bank| bank.has_indexed).then_some(()).ok_or_else(behind)
 }
 
+/// It leaves out a row that may have gone to another ledger of that name, since `pay` says why.
 pub(super) async fn paid(bank: Ref<Bank>, account: u64, ids: &[String]) -> Result<Vec<Option<Payment>>> {
     ensure!(ids.len() <= MOST_AT_ONCE, "ask for at most {MOST_AT_ONCE} rows in one call");
     ids.iter().try_for_each(|id| check_text("an ID", id, MAX_ID_BYTES))?;
     know_all_rows(bank).await?;
-    Ok(bank.read(|bank| ids.iter().map(|id| bank.paid_rows.get(&(account, id.clone()))).collect()))
+    let rows =
+        bank.read(|bank| Vec::from_iter(ids.iter().map(|id| bank.paid_rows.get(&(account, id.clone())))));
+    let mut checks = check_paid(bank, &Vec::from_iter(rows.iter().flatten())).await?.into_iter();
+    let mut stands = |_: &Payment| checks.next().is_some_and(|check| check.is_ok());
+    Ok(rows.into_iter().map(|row| row.filter(&mut stands)).collect())
 }
 
 fn under(row: &Payment, ledger: &str) -> Payment {
     Payment { payee: Side { ledger: ledger.to_owned(), ..row.payee }, ..row.clone() }
 }
 
-fn may_be_paid(Side { ledger, account }: &Side, why: impl std::fmt::Display) -> String {
+pub(super) fn may_be_paid(Side { ledger, account }: &Side, why: impl std::fmt::Display) -> String {
     format!(
         "this payroll has paid account {account} at `{ledger}`, which may be this one: {why}. If it is not, pay it under another payroll's name"
     )
@@ -278,19 +289,11 @@ async fn meanings(bank: Ref<Bank>, row: &Payment) -> Result<Vec<(String, Option<
         (bank.namesakes(row), paid)
     });
     let all = Vec::from_iter(paid.iter().flat_map(|(addresses, _)| addresses.iter().copied()));
-    let mut answers = join_all(&all).await.into_iter();
+    join_all(&all).await;
     let mut meanings = Vec::from_iter(names.into_iter().map(|name| (name, None)));
-    for (addresses, payee) in &paid {
-        if addresses.is_empty() {
-            return Err(refusal("no_bank", may_be_paid(payee, "its line is pruned")));
-        }
-        for answer in answers.by_ref().take(addresses.len()) {
-            let address = answer.map_err(|error| match is_lasting(&error) {
-                true => refusal("no_bank", may_be_paid(payee, error.message())),
-                false => for_now("unavailable", may_be_paid(payee, error.message())),
-            })?;
-            meanings.push((payee.ledger.clone(), Some(address)));
-        }
+    for (located, payee) in &paid {
+        let addresses = addresses_of(payee, located)?;
+        meanings.extend(addresses.into_iter().map(|address| (payee.ledger.clone(), Some(address))));
     }
     Ok(meanings)
 }
@@ -305,8 +308,7 @@ async fn spellings_of(bank: Ref<Bank>, hub: &str, row: &Payment) -> Result<Vec<P
             probe(bank, &other.payment.key()).await;
             return Err(may_be_paying(&other.payment.key()));
         }
-        let why = "the hub does not know that name, or has given it to another ledger";
-        return Err(refusal("no_bank", may_be_paid(&other.payment.payee, why)));
+        return Err(refusal("no_bank", may_be_paid(&other.payment.payee, MOVED)));
     }
     let others = names.iter().filter(|it| **it != row.payee.ledger);
     Ok([row.clone()].into_iter().chain(others.map(|it| under(row, it))).collect())
@@ -374,6 +376,7 @@ pub(super) async fn pay_plainly(bank: Ref<Bank>, order: &Order, arrival: Arrival
     if !bank.read(|bank| bank.repeat_of(order).is_some() || bank.paid_row(key).is_some()) {
         let payment = pay(bank, order, &[], arrival).await?;
         if payment.key() != *key {
+            let payment = vouch_for(bank, payment).await?;
             let is_paid = payment.outcome == Outcome::Committed;
             // An error takes back its own crank.
             sleep(Duration::ZERO).await;

@@ -310,16 +310,57 @@ fn a_respelt_row_that_comes_by_pay_is_not_paid_again() {
 }
 
 #[test]
-#[should_panic = "an unpaid payee is called paid"]
-fn known_issue_a_name_that_has_passed_to_another_ledger_takes_its_paid_rows_along() {
+fn a_name_that_has_passed_to_another_ledger_takes_no_paid_row_along() {
+    for is_restored in [false, true] {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+        let row = |id: &str| Order { may_wait: true, ..order_to(id, "branch", 1, 300) };
+        let address = bank.address().wait().unwrap();
+        let of_0_6 = |account| {
+            let id = bank::row_id_of_0_6(&address, "march", account, &row("").to);
+            Order { account, ..row(&id) }
+        };
+        let first = of_0_6(1);
+        connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
+        bank.pay_row(&first, None).wait().unwrap();
+        scheme.move_to_a_spare_hub();
+        connect(scheme.centre.escrow, "branch", scheme.ledgers[1]);
+        if is_restored {
+            scheme.restore(&backups);
+        }
+        let answers = [
+            bank.pay_row(row(BY_NUMBER), None).wait(),
+            bank.pay_row(&first, None).wait(),
+            bank.pay_row(of_0_6(2), Some(vec![(1, first.id.clone())])).wait(),
+            bank.pay(&first).wait(),
+            bank.pay(of_0_6(2)).wait(),
+        ];
+        assert_eq!(answers.map(fate), ["error: no_bank"; 5]);
+        assert_eq!(bank.paid_rows(1, vec![first.id]).wait().unwrap(), [None]);
+
+        let neighbour = order_to("march/000000000000000c", "branch", 2, 5);
+        assert_eq!(fate(bank.pay_row(neighbour, None).wait()), "committed");
+        assert_eq!(scheme.balances(), [695, 1000, 1300]);
+    }
+}
+
+#[test]
+fn a_paid_row_stands_at_a_spare_hub_that_gives_its_ledgers_name_to_no_other() {
     let world = World::new();
     let mut scheme = Scheme::new(&world);
+    let bank = scheme.banks[0];
     connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
-    scheme.banks[0].pay_row(order_to(BY_ALIAS, "branch", 1, 300), None).wait().unwrap();
+    let rows = [order_to(BY_ALIAS, "branch", 2, 300), order_to(BY_NUMBER, "south", 1, 300)];
+    rows.iter().for_each(|row| _ = bank.pay_row(row, None).wait().unwrap());
+    world.run();
+    world.crash(scheme.centre.kernel);
     scheme.move_to_a_spare_hub();
-    connect(scheme.centre.escrow, "branch", scheme.ledgers[1]);
-    let said = fate(scheme.banks[0].pay_row(order_to(BY_NUMBER, "branch", 1, 300), None).wait());
-    assert!(said != "committed" || scheme.balances()[1] == 1300, "an unpaid payee is called paid");
+
+    let paid = bank.paid_rows(1, vec![BY_ALIAS.to_owned(), BY_NUMBER.to_owned()]).wait().unwrap();
+    assert!(paid.iter().all(Option::is_some), "{paid:?}");
+    assert_eq!(rows.map(|row| fate(bank.pay_row(row, None).wait())), ["committed"; 2]);
+    assert_eq!(scheme.balances(), [400, 1300, 1000]);
 }
 
 #[test]
