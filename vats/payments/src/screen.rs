@@ -123,11 +123,12 @@ impl Screen {
 
     /// Accepts the settlement `id` until a time, if its legs at screened accounts are just these. It cannot be taken back.
     pub async fn agree(this: Ref<Self>, id: String, legs: Vec<Agreed>, until: Time) -> Result<()> {
+        ensure!((1..=SLICE_ROWS).contains(&legs.len()), "agree to 1 to {SLICE_ROWS} legs");
+        // Another ledger may be screened later, and a screen that takes this one's place knows none.
+        let legs = this.read(|screen| screen.place(&legs));
         let check = || this.read(|screen| screen.check_agreement(&id, &legs, until));
         let ledgers = check()?;
-        // A screen that takes this one's place knows no ledger.
-        let text = serde_json::to_string(&this.read(|screen| screen.place(&legs)))
-            .map_err(|error| error.to_string())?;
+        let text = serde_json::to_string(&legs).map_err(|error| error.to_string())?;
         // Any one ledger's memo puts it in force, so none is kept until all would be.
         send_memo(ledgers, "check_memo", (&id, &text, until)).await?;
         let ledgers = check()?;
@@ -143,21 +144,22 @@ impl Screen {
     /// Returns the ledgers of its legs.
     fn check_agreement(&self, id: &str, legs: &[Agreed], until: Time) -> Result<BTreeSet<String>> {
         check_text("an ID", id, MAX_ID_BYTES)?;
-        ensure!((1..=SLICE_ROWS).contains(&legs.len()), "agree to 1 to {SLICE_ROWS} legs");
         ensure!(until > now(), "give a time that has yet to come, in milliseconds since 1970");
-        ensure!(
-            legs.iter().all(|leg| leg.ledger.is_some() || self.ledgers_of(leg).next().is_some()),
-            "no ledger is known to screen one of these legs here; call its `screen`, or give the leg's `ledger`"
-        );
+        if let Some(leg) = legs.iter().find(|leg| leg.ledger.is_none()) {
+            ensure!(
+                self.ledgers_of(leg).next().is_some(),
+                "no ledger is known to screen one of these legs here; call its `screen`, or give the leg's `ledger`"
+            );
+            bail!("account {} is screened at several ledgers; give the leg's `ledger`", leg.account);
+        }
         legs.iter().filter_map(|leg| leg.ledger.as_deref()).try_for_each(check_address)?;
         let earlier = self.agreements.get(id).filter(|it| it.until > now());
         ensure!(
-            earlier.is_none_or(|it| self.place(&it.legs) == self.place(legs) && it.until == until),
+            earlier.is_none_or(|it| self.place(&it.legs) == legs && it.until == until),
             "{}",
             other_terms(id)
         );
-        let unnamed = legs.iter().filter(|leg| leg.ledger.is_none()).flat_map(|leg| self.ledgers_of(leg));
-        Ok(unnamed.chain(legs.iter().filter_map(|leg| leg.ledger.clone())).collect())
+        Ok(legs.iter().filter_map(|leg| leg.ledger.clone()).collect())
     }
 
     fn keep_agreement(&mut self, id: &str, legs: &[Agreed], until: Time) {

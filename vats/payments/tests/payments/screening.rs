@@ -161,7 +161,8 @@ fn an_agreed_leg_cannot_be_paid_at_another_ledger_of_its_currency() {
         let [euros, usd] =
             [("own", own), ("usd", dollars)].map(|(name, it)| connect(scheme.centre.escrow, name, it));
         let (south, address) = (scheme.centre.tellers[1], scheme.kernels[1].address_of("own"));
-        exchange(&scheme, &[own, dollars, scheme.ledgers[1]], is_named.then_some(address)).unwrap();
+        let agreed = exchange(&scheme, &[own, dollars, scheme.ledgers[1]], is_named.then_some(address));
+        assert_eq!(agreed.is_ok(), is_named, "{agreed:?}");
         let legs = [
             (south, 2, -500),
             (if is_honest { euros } else { south }, 1, 500),
@@ -172,6 +173,21 @@ fn an_agreed_leg_cannot_be_paid_at_another_ledger_of_its_currency() {
         let status = scheme.centre.escrow.settle(Settlement::new("x", legs)).wait().unwrap();
         assert_eq!(status.code, (!is_honest).then_some(Cause::Screened));
     }
+}
+
+#[test]
+fn an_agreement_stands_once_another_ledger_of_its_currency_is_screened() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let dollars = open_ledger(&world, scheme.directory, scheme.kernels[1], "USD");
+    let (south, usd) = (scheme.centre.tellers[1], connect(scheme.centre.escrow, "usd", dollars));
+    exchange(&scheme, &[dollars, scheme.ledgers[1]], None).unwrap();
+    let own = world.deploy::<Ledger>(scheme.kernels[1], "own", settlement::ledger::run, ("EUR",));
+    own.screen(scheme.screening(Accounts::range(1, 1))).wait().unwrap();
+    world.run();
+    let legs = [(south, 2, -500), (south, 1, 500), (usd, 1, -550), (usd, 2, 550)];
+    let legs = legs.map(|(ledger, account, amount)| Leg::new(ledger, account, amount)).to_vec();
+    assert_eq!(scheme.centre.escrow.settle(Settlement::new("x", legs)).wait().unwrap().code, None);
 }
 
 #[test]
