@@ -25,6 +25,8 @@ pub enum Kind {
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Why<R> {
     TimedOut,
+    /// The time is up for a try that may wait. Its kind is [`Kind::Unavailable`].
+    Unanswered,
     /// The escrow could not measure an outage, so the timeout may have passed.
     Unmeasured,
     /// A ledger wants a firm reserve.

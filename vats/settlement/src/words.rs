@@ -36,6 +36,9 @@ impl Reason {
     fn of(why: Why<impl Borrow<Self>>) -> Self {
         match why {
             Why::TimedOut => Self::timed_out(),
+            Why::Unanswered => {
+                Self::new(Cause::LedgerUnavailable, "a ledger has not agreed within the timeout")
+            }
             Why::Unmeasured => Self::new(
                 Cause::Busy,
                 "the escrow could not measure an outage, so the timeout may have passed",

@@ -39,7 +39,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
     fn decide(&mut self, clock: &impl Clock) {
         let is_held = self.all(Stage::Held);
         match self.due {
-            Some(due) if clock.now() > due => self.refund(Why::TimedOut.into()),
+            Some(due) if clock.now() > due => self.time_out(),
             Some(due) if is_held && self.may_be_late(clock, due) => self.drop_or_let_time_out(clock, due),
             Some(_) if is_held => self.head.state = State::Committing { is_proven: false },
             _ if !is_held && self.parts.iter().all(Part::has_voted) => {
@@ -105,6 +105,15 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             self.parts.iter_mut().for_each(|part| part.stage = Stage::Recalled);
         } else {
             self.doubt_repeat(Why::RepeatUnasked);
+        }
+    }
+
+    /// A deal's condition is not given twice, so it cannot be repeated.
+    #[cold]
+    fn time_out(&mut self) {
+        match self.may_wait && !self.has_when {
+            true => self.drop_for(Why::Unanswered.into()),
+            false => self.refund(Why::TimedOut.into()),
         }
     }
 

@@ -71,13 +71,21 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
     /// Whether it is deferred, and its keys are free for a firm try. A payee's link brings the drop before
     /// that one's reserve.
     pub fn makes_way(&self) -> bool {
-        let is_free = |part: usize| self.parts[part].stage == Stage::Done || !self.terms.pays(part);
-        self.is_deferred() && (0..self.parts.len()).all(is_free)
+        self.is_deferred() && self.are_payers_free()
+    }
+
+    fn are_payers_free(&self) -> bool {
+        (0..self.parts.len()).all(|part| self.parts[part].stage == Stage::Done || !self.terms.pays(part))
+    }
+
+    /// Whether it may wait, and was dropped with no ledger's objection. An absent payee must not keep its ID.
+    fn has_lapsed(&self) -> bool {
+        self.may_wait && !self.has_when && self.end() == Some(End::Dropped) && self.bar().is_none()
     }
 
     /// Whether its client may be answered at any one ledger's confirmation.
     pub fn needs_one_answer(&self) -> bool {
-        self.is_early && matches!(self.state, State::Committing { is_proven: false })
+        self.is_early && matches!(self.state, State::Committing { is_proven: false }) || self.has_lapsed()
     }
 
     /// The outcome that it has yet to be given, if that is proven. It must be listed in this crank.
@@ -113,7 +121,8 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
     /// try to answer.
     pub fn answer(&self, is_waiting: bool) -> Option<Answer> {
         let has_outcome = self.outcome() != Outcome::Pending;
-        let is_due = self.end().is_some() && self.is_over() || has_outcome && self.is_early;
+        let is_free = self.has_lapsed() && self.are_payers_free();
+        let is_due = self.end().is_some() && self.is_over() || has_outcome && self.is_early || is_free;
         if !is_due || is_waiting && self.makes_way() {
             return None;
         }

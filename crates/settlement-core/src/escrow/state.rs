@@ -20,6 +20,8 @@ pub struct Head<R, O, W> {
     pub is_firm: bool,
     /// It is a file's, so no client decides whether it is repeated.
     pub is_item: bool,
+    /// Its client would rather repeat it than have its ID refunded for want of funds or of time.
+    pub may_wait: bool,
     /// Its client has had an error, and its ID may be another try's.
     pub is_refused: bool,
     /// Only a try whose ledgers are all beside its escrow has this.
@@ -113,6 +115,7 @@ impl<R, O, W> Head<R, O, W> {
             is_early: false,
             is_firm: false,
             is_item: false,
+            may_wait: false,
             is_refused: false,
             witnessed: None,
         }

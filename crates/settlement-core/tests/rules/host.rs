@@ -24,7 +24,7 @@ impl From<Why<Self>> for Reason {
         match why {
             Why::Cancelled => Self(Kind::Cancelled),
             Why::Paid | Why::SaidPaid => Self(Kind::IdUsed),
-            Why::Closed => Self(Kind::Unavailable),
+            Why::Closed | Why::Unanswered => Self(Kind::Unavailable),
             Why::RepeatRefused(reason) => reason,
             _ => OTHER,
         }
@@ -96,8 +96,16 @@ impl Row {
 }
 
 pub fn begin(layout: Layout, has_when: bool) -> Try {
-    let parts = vec![Part::default(); layout.0.len()];
-    let mut attempt = Attempt::begin(layout, Head::new(0, TIMEOUT_MS, has_when), parts);
+    begin_with(layout, Head::new(0, TIMEOUT_MS, has_when))
+}
+
+pub fn begin_waiting(layout: Layout) -> Try {
+    begin_with(layout, Head { may_wait: true, ..Head::new(0, TIMEOUT_MS, false) })
+}
+
+fn begin_with(layout: Layout, head: Head<Reason, bool, ()>) -> Try {
+    let (has_when, parts) = (head.has_when, vec![Part::default(); layout.0.len()]);
+    let mut attempt = Attempt::begin(layout, head, parts);
     if attempt.is_inside() {
         attempt.apply(Event::NeedsWitness { has_mark: has_when });
     }

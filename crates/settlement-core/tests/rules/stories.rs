@@ -2,7 +2,7 @@
 
 use vatkeep_settlement_core::{
     End,
-    escrow::{Attempt, Event, Findings, Head, Outcome, Owed, Part, Site, Terms},
+    escrow::{Answer, Attempt, Event, Findings, Head, Outcome, Owed, Part, Site, Terms},
     ledger::Record,
 };
 
@@ -49,6 +49,16 @@ fn after_an_outage_an_item_is_dropped_unless_the_wall_clock_says_that_it_is_late
     };
     assert_eq!(end_after(2 * TIMEOUT_MS), Some(End::Dropped));
     assert_eq!(end_after(4 * TIMEOUT_MS), None);
+}
+
+#[test]
+fn a_late_try_that_may_wait_is_dropped_and_answered_without_its_payee() {
+    let mut attempt = begin_waiting(Layout("pr"));
+    attempt.apply(Event::Sent(1));
+    exchange(&mut attempt, 0, None, LATE);
+    assert_eq!((attempt.end(), attempt.answer(false)), (Some(End::Dropped), None));
+    exchange(&mut attempt, 0, None, LATE);
+    assert_eq!(attempt.answer(false), Some(Answer::Refusal));
 }
 
 #[test]

@@ -171,10 +171,10 @@ impl World {
     }
 }
 
-fn visit(layout: Layout, has_when: bool) {
+fn visit(first: Try) {
+    let (layout, has_when) = (first.terms, first.has_when);
     let count = layout.0.len();
-    let (row, records, messages) =
-        (Row::of(begin(layout, has_when)), vec![Record::Nothing; count], vec![None; count]);
+    let (row, records, messages) = (Row::of(first), vec![Record::Nothing; count], vec![None; count]);
     let states =
         search(World { row, records, messages, kept: None, is_answered: false }, |it| it.next(layout));
     // No money stays frozen: from each state, some run finishes the try.
@@ -199,10 +199,15 @@ const LAYOUTS: [&str; 8] = ["p", "P", "pr", "Pr", "pR", "PR", "pp", "pRr"];
 
 #[test]
 fn a_payment_is_atomic_and_can_always_finish() {
-    LAYOUTS.into_iter().for_each(|layout| visit(Layout(layout), false));
+    LAYOUTS.into_iter().for_each(|layout| visit(begin(Layout(layout), false)));
+}
+
+#[test]
+fn a_payment_that_may_wait_is_atomic_and_can_always_finish() {
+    LAYOUTS.into_iter().for_each(|layout| visit(begin_waiting(Layout(layout))));
 }
 
 #[test]
 fn a_deal_is_atomic_and_can_always_finish() {
-    LAYOUTS.into_iter().for_each(|layout| visit(Layout(layout), true));
+    LAYOUTS.into_iter().for_each(|layout| visit(begin(Layout(layout), true)));
 }

@@ -383,15 +383,45 @@ fn a_short_payment_to_no_bank_holds_up_no_other() {
 }
 
 #[test]
-#[should_panic = "refunded timed_out"]
-fn known_issue_a_queued_payment_that_has_left_times_out_long_before_its_deadline() {
-    let world = World::new();
-    let scheme = Scheme::new(&world);
-    world.crash(scheme.kernels[1]);
-    scheme.queue_to("rent", "south", 10, 0);
-    world.advance(4 * A_WHILE);
-    world.restart(scheme.kernels[1]);
-    assert_eq!(scheme.fates(["rent"]), ["committed"]);
+fn a_queued_payment_that_has_left_outlasts_an_outage_at_any_step() {
+    for (steps, is_hub) in (0..40).flat_map(|it| [(it, false), (it, true)]) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let absent = if is_hub { scheme.centre.kernel } else { scheme.kernels[1] };
+        let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+        scheme.banks[0].pay(Order { queue, ..order_to("rent", "south", 1, 10) });
+        (0..steps).for_each(|_| _ = world.step());
+        world.crash(absent);
+        world.advance(4 * A_WHILE);
+        world.restart(absent);
+        world.advance(A_WHILE);
+        assert_eq!(scheme.fates(["rent"]), ["committed"], "{steps}");
+        assert_eq!(scheme.balances(), [990, 1010, 1000]);
+    }
+}
+
+#[test]
+fn a_queued_payment_that_has_left_for_an_absent_bank_frees_its_funds_and_can_still_end() {
+    for is_cancelled in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        world.crash(scheme.kernels[1]);
+        scheme.queue_to("rent", "south", 10, 0);
+        world.advance(4 * A_WHILE);
+        assert_eq!(scheme.fates(["rent"]), ["queued"]);
+        assert_eq!(scheme.ledgers[0].balance(1).wait().unwrap().held, 0);
+        if is_cancelled {
+            scheme.banks[0].cancel(1, "rent").wait().unwrap();
+        }
+        world.advance(HOUR);
+        assert_eq!(
+            scheme.fates(["rent"]),
+            [if is_cancelled { "refunded cancelled" } else { "refunded expired" }]
+        );
+        world.restart(scheme.kernels[1]);
+        world.advance(A_WHILE);
+        assert_eq!(scheme.balances(), [OPENING; 3]);
+    }
 }
 
 #[test]

@@ -140,7 +140,6 @@ pub(super) struct Try {
     pub when: Option<u64>,
     /// Its client waits on a promise in `replies`.
     pub has_reply: bool,
-    pub may_wait: bool,
 }
 
 impl Deref for Try {
@@ -208,7 +207,6 @@ impl Try {
             applied: Vec::new(),
             when: None,
             has_reply: false,
-            may_wait: false,
         }
     }
 

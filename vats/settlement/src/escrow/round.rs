@@ -160,13 +160,14 @@ impl Escrow {
     /// Begins the try that takes a deferred one's place, with its ID, its client and its condition.
     #[cold]
     fn try_firmly(&mut self, first: u64, deferred: &Try) {
-        let Head { due, is_item, is_early, .. } = *deferred.life;
-        let head = Head { due, is_item, is_early, is_firm: true, ..deferred.terms.head(deferred.begun()) };
+        let Head { due, is_item, is_early, may_wait, .. } = *deferred.life;
+        let usual = deferred.terms.head(deferred.begun());
+        let head = Head { due, is_item, is_early, may_wait, is_firm: true, ..usual };
         let fresh = Try::new(deferred.id.clone(), self.located(deferred.terms.clone()), head);
-        let (when, may_wait, note) = (deferred.when, deferred.may_wait, deferred.note.clone());
+        let (when, note) = (deferred.when, deferred.note.clone());
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
-        let mut round = vec![self.enter(number, Try { when, may_wait, note, ..fresh })];
+        let mut round = vec![self.enter(number, Try { when, note, ..fresh })];
         let answer = self.promise_answer(number, &mut round[0].attempt);
         self.replies.remove(&first).inspect(|reply| _ = reply.follow(answer));
         self.gather(this, &round);

@@ -199,7 +199,8 @@ impl Try {
                 State::Aborting(Abort { is_refund: end == End::Refunded, reason, bar, outcome })
             }
         };
-        let head = Head { state, begun, due, has_when, is_early, is_firm, is_item, is_refused, witnessed };
+        let head =
+            Head { state, begun, due, has_when, is_early, is_firm, is_item, may_wait, is_refused, witnessed };
         Self {
             id,
             life: Attempt::resume(Fixed::within(row, terms), head, parts),
@@ -212,7 +213,6 @@ impl Try {
             applied,
             when,
             has_reply,
-            may_wait,
         }
     }
 }

@@ -169,10 +169,13 @@ impl Escrow {
                 when_from: settlement.when_from.clone(),
                 id_per_payer: settlement.id_per_payer,
             },
-            Head { is_early, ..Head::new(Moment::now().0, timeout_ms, has_when) },
+            Head {
+                is_early,
+                may_wait: settlement.may_wait,
+                ..Head::new(Moment::now().0, timeout_ms, has_when)
+            },
         );
         memos.into_iter().for_each(|(part, memo)| attempt.parcels[part].memo.extend_from_slice(memo));
-        attempt.may_wait = settlement.may_wait;
         attempt.note =
             note.clone().filter(|_| locked_deal_name(&settlement.id).is_none()).unwrap_or_default();
         attempt.when = when.map(fingerprint);

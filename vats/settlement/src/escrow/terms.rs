@@ -33,7 +33,7 @@ pub struct Settlement {
     /// Shown in each of its lines.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// If funds or a mandate's limit are short, fail and leave the ID unused, in place of a refund.
+    /// If funds or a mandate's limit are short, or the time is up, fail and leave the ID unused, in place of a refund.
     #[serde(default, deserialize_with = "crate::or_default", skip_serializing_if = "crate::is_default")]
     pub may_wait: bool,
     /// The address of a vat that can [give the `when` again](super::CONDITIONS_GRANT), if a lost disk breaks it.
