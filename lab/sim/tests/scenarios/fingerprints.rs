@@ -55,3 +55,21 @@ fn a_broken_reference_that_is_dropped_and_comes_again_has_its_old_fingerprint() 
 
     assert_eq!(fingerprint(&mut world, holder, object), before);
 }
+
+#[test]
+#[should_panic = "it has another fingerprint"]
+fn known_issue_a_reference_that_came_before_its_home_was_listed_gets_another_fingerprint() {
+    let (mut world, [home, holder, giver]) = World::of(1);
+    world.leave_off_roster(holder.kernel, Some(home.kernel));
+    let (object, root) = (world.share_object(home, giver), world.introduce(holder, giver));
+    give(&mut world, giver, root, object);
+    world.run_for_ms(1000);
+    let before = fingerprint(&mut world, holder, object);
+
+    world.leave_off_roster(holder.kernel, None);
+    give(&mut world, giver, root, object);
+    world.run_for_ms(1000);
+
+    assert_eq!(ping(&mut world, holder, object), FULFILLED);
+    assert_eq!(fingerprint(&mut world, holder, object), before, "it has another fingerprint");
+}
