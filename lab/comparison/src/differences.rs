@@ -21,10 +21,16 @@ pub struct Known {
 }
 
 /// Each is as narrow as its reason.
-pub const KNOWN: [Known; 1] = [Known {
-    reason: "a `reason` is for people, and its `code` is the same",
-    covers: |found| found.field() == "reason" && found.old.is_string() && found.new.is_string(),
-}];
+pub const KNOWN: [Known; 2] = [
+    Known {
+        reason: "a `reason` is for people, and its `code` is the same",
+        covers: |found| found.field() == "reason" && found.old.is_string() && found.new.is_string(),
+    },
+    Known {
+        reason: "a line whose time a restore has lost now gives the span in which it lies",
+        covers: |found| found.field() == "between" && found.old.is_null() && found.new.is_array(),
+    },
+];
 
 impl Difference<'_> {
     fn field(&self) -> &str {
