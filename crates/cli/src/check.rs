@@ -216,6 +216,9 @@ impl Survey {
         }
         self.judge_fullness("all outboxes together are", status.outbox_percent.unwrap_or(0));
         self.judge_load(status);
+        if let Some(text) = operator.unasked_copy() {
+            self.add(Severity::Warning, text);
+        }
         if !status.to_rebuild.is_empty() {
             let text = format!(
                 "these vats were built before 0.7, whose SDK cures wrong answers and lost data: {}; build each again, and run \

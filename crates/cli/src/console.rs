@@ -68,6 +68,11 @@ impl Console {
         listed.as_ref().is_some_and(|roster| roster.member(id).is_none())
     }
 
+    /// Only the kernel's own directory says whether its one copy was asked for.
+    pub fn unasked_copy(&self) -> Option<String> {
+        crate::layout::find_unasked_copy(self.dir.as_ref()?).ok()?
+    }
+
     /// The reference behind a URL or token, or the root of the vat with this name.
     pub async fn reference(&self, text: &str) -> Result<Ref> {
         match text.parse() {

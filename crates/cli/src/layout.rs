@@ -1,6 +1,7 @@
 //! A kernel on a network that spans machines has three copies, unless its operator has said otherwise.
 //!
-//! The command that first puts an address beyond loopback on a roster checks that, whichever it is.
+//! The command that first puts an address beyond loopback on a roster checks that, whichever it is. A roster also changes by
+//! hand and by governors' decisions, so `check` looks too.
 
 use anyhow::{Result, ensure};
 use vatkeep_node::{Dir, History, Roster, files};
@@ -25,6 +26,19 @@ fn is_on_one_machine(roster: &Roster) -> bool {
     // A member may use a port that no place can have.
     let hosts = addresses.filter_map(|address| Some(address.rsplit_once(':')?.0));
     hosts.flat_map(|host| Place::new(host, DEFAULT_PORT)).all(|place| place.is_loopback())
+}
+
+/// What to tell the operator, if the kernel has one copy that no one has accepted.
+pub fn find_unasked_copy(dir: &Dir) -> Result<Option<String>> {
+    let config = dir.config()?;
+    let is_alone = config.copies.is_none() && !files::exists(&dir.path().join(ACCEPTED))?;
+    let is_unasked = is_alone && !is_on_one_machine(&History::read(dir, &config)?.in_force());
+    Ok(is_unasked.then(|| {
+        format!(
+            "this kernel has one copy that no one asked for, and {NEEDS_COPIES}; make them with `vatkeep copies set`, \
+             or run `vatkeep member reload --one-copy`"
+        )
+    }))
 }
 
 impl OneCopy {

@@ -44,7 +44,10 @@ pub enum MemberVerb {
         consent: Consent,
     },
     /// Have the running kernel read a roster that was edited by hand
-    Reload,
+    Reload {
+        #[command(flatten)]
+        one_copy: OneCopy,
+    },
 }
 
 #[derive(clap::Args)]
@@ -72,7 +75,8 @@ impl MemberVerb {
         let done = match self {
             Self::List => unreachable!("it needs no history"),
             Self::Card => return print_card(output, own(operator, &mut roster)?),
-            Self::Reload => {
+            Self::Reload { one_copy } => {
+                one_copy.remember(&operator.dir)?;
                 operator.reload().await?;
                 let history = operator.history()?;
                 history.relapse.as_ref().map_or(Ok(()), |relapse| Err(anyhow::anyhow!("{relapse}")))?;

@@ -116,6 +116,7 @@ impl Apply {
             vatkeep_node::files::lock(&operator.dir.path().join("apply.lock"), std::fs::File::lock)?;
         let mut report = Report::default();
         let applied = async {
+            OneCopy { is_accepted: kernel.copies == Some(1) }.remember(&operator.dir)?;
             self.join(operator, kernel, &mut report).await?;
             let wanted = Wanted::new(&file, &kernel.name);
             if self.write_files(operator, &file, kernel, &wanted, &mut report).await? {

@@ -30,6 +30,21 @@ async fn a_kernel_with_a_host_name_takes_peers_over_ipv4_and_ipv6() {
 }
 
 #[tokio::test]
+async fn check_warns_of_one_copy_that_has_left_its_machine_unasked() {
+    let mut shop = Workshop::new();
+    let at = shop.init("alpha").await;
+    let _running = shop.run(&at).await;
+    let is_warned = async || at.run("check").await.out.contains("one copy that no one asked for");
+    assert!(!is_warned().await);
+    let roster = fs::read_to_string(at.0.join("roster.toml")).unwrap();
+    fs::write(at.0.join("roster.toml"), roster.replace("127.0.0.1", "alpha.example")).unwrap();
+    at.ok("member reload").await;
+    assert!(is_warned().await);
+    at.ok("member reload --one-copy").await;
+    assert!(!is_warned().await);
+}
+
+#[tokio::test]
 async fn a_kernel_goes_without_a_cache_that_its_group_can_write() {
     let mut shop = Workshop::new();
     let at = shop.init("alpha").await;
