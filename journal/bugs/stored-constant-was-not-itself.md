@@ -8,6 +8,7 @@
 - **Its own fault:** The test of this fix found that a sound deep comparison traps too, if it begins with `===`. The engine cannot tell the two apart. The fix stays, since a wrong answer is worse than a trap, and that is a known issue.
 - **Tried, and undone:** Storing each constant with its name made its copy `===` to it, and cured the trap. But the independent test of that change found that two copies were then one object that changed apart:
   a `Set` paid one wallet of three, which 0.6 gets right. A row with 7,000 copies could not be read. Those are worse than the trap.
-- **Sets and maps:** Each now notes whether its keys include constants or stored copies. A miss by one of the other kind compares it with every key, which traps if one is alike. That replaces the wrappers on constant sets, and covers bytes.
+- **Sets and maps:** Each now notes whether its keys include constants or stored copies. A miss by one of the other kind traps if a key is alike. That replaces the wrappers on constant sets, and covers bytes.
   `no_set_or_map_misses_a_stored_copy_of_a_constant_in_silence` failed without it.
 - **Left:** After an upgrade has changed the constant, the copy is another value, and `===` is false. A trap on every comparison of a constant with stored data would stop `(this.own ?? DEFAULTS) === DEFAULTS`, which is sound.
+- **That fix's own faults:** An independent test found that comparing a miss with every key ran a set of 300 constants and 300 stored objects out of fuel. Keys are now found by a hash of their contents. It also found that a `StoredMap`'s keys were not noted as copies.

@@ -1,8 +1,9 @@
 //! A constant is stored as a copy, which `===`, a `Map` or a `Set` would tell from it. Such a comparison traps.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::ffi::c_int;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{c_int, c_void};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use rquickjs_sys::JSValue;
 
@@ -14,7 +15,12 @@ thread_local! {
     static COPIES: RefCell<Vec<Js>> = const { RefCell::new(Vec::new()) };
     /// They move here when one is looked for, which most cranks never do.
     static SORTED_COPIES: RefCell<BTreeSet<Js>> = const { RefCell::new(BTreeSet::new()) };
+    /// The keys of each `Map` or `Set` that has met both origins, by its address, their origin and their likeness.
+    static KEYS: RefCell<BTreeMap<(usize, c_int, u64), Vec<Js>>> = const { RefCell::new(BTreeMap::new()) };
 }
+
+/// Objects that differ only deeper than this are compared one by one.
+const LIKENESS_DEPTH: usize = 4;
 
 // quickjs.patch has these too.
 const CONSTANT: c_int = 1;
@@ -35,7 +41,7 @@ fn is_copy(object: Js) -> bool {
     })
 }
 
-/// QuickJS asks it of a `Map`'s or a `Set`'s keys. It compares a key that it misses with those of the other origin.
+/// QuickJS asks it of a `Map`'s or a `Set`'s keys.
 #[unsafe(no_mangle)]
 extern "C" fn vat_origin(object: JSValue) -> c_int {
     // SAFETY: it is an argument from QuickJS.
@@ -47,6 +53,53 @@ extern "C" fn vat_origin(object: JSValue) -> c_int {
     } else {
         0
     }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn vat_note_key(map: *const c_void, key: JSValue) {
+    if let origin @ (CONSTANT | COPY) = vat_origin(key) {
+        // SAFETY: it is an argument from QuickJS.
+        let key = unsafe { Js::keep(key) };
+        KEYS.with_borrow_mut(|all| all.entry((map.addr(), origin, likeness(key))).or_default().push(key));
+    }
+}
+
+/// The `nth` noted key of the other origin that may be like one that the map has missed, or `undefined`.
+#[unsafe(no_mangle)]
+extern "C" fn vat_twin(map: *const c_void, missed: JSValue, nth: usize) -> JSValue {
+    let other_origin = CONSTANT + COPY - vat_origin(missed);
+    // SAFETY: it is an argument from QuickJS.
+    let place = (map.addr(), other_origin, likeness(unsafe { Js::keep(missed) }));
+    KEYS.with_borrow(|all| all.get(&place).and_then(|twins| twins.get(nth)).copied())
+        .unwrap_or(Js::UNDEFINED)
+        .give()
+}
+
+/// Equal for two that are alike.
+fn likeness(value: Js) -> u64 {
+    fn add(value: Js, depth: usize, hasher: &mut DefaultHasher) {
+        match value.kind() {
+            Kind::Array | Kind::Plain if depth == LIKENESS_DEPTH => {}
+            Kind::Array => value.items().for_each(|item| add(item, depth + 1, hasher)),
+            Kind::Plain => {
+                for (_, property) in value.properties() {
+                    if let Property::Value(part) = property {
+                        add(part, depth + 1, hasher);
+                    }
+                }
+            }
+            Kind::Bytes => value.bytes().hash(hasher),
+            Kind::String | Kind::BigInt => value.try_text().hash(hasher),
+            Kind::ShortBigInt(whole) => whole.hash(hasher),
+            Kind::Integer(whole) => f64::from(whole).to_bits().hash(hasher),
+            // Adding zero makes -0 into 0.
+            Kind::Float(float) => (float + 0.0).to_bits().hash(hasher),
+            _ => {}
+        }
+    }
+    let mut hasher = DefaultHasher::new();
+    add(value, 0, &mut hasher);
+    hasher.finish()
 }
 
 /// QuickJS calls it with two objects that it has found to differ, if one is frozen or is bytes.

@@ -84,10 +84,10 @@ fn put_run(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) -> usize {
 
 pub fn decode(mut key: Value<'_>, of: TypeId) -> Js {
     let mut part = |of| take(&mut key, of).expect("a stored key is of its map's key type");
-    match type_of(of) {
+    noted(match type_of(of) {
         Type::List { items, .. } => Js::array(&items.iter().copied().map(part).collect::<Vec<_>>()),
         _ => part(of),
-    }
+    })
 }
 
 fn take(key: &mut Value<'_>, of: TypeId) -> Option<Js> {
@@ -118,5 +118,12 @@ fn take(key: &mut Value<'_>, of: TypeId) -> Option<Js> {
             })
         }
     };
-    Some(read::plain(item, of))
+    Some(noted(read::plain(item, of)))
+}
+
+fn noted(made: Js) -> Js {
+    if made.is_object() {
+        crate::identity::note_copy(made);
+    }
+    made
 }

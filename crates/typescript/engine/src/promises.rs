@@ -164,7 +164,9 @@ pub fn rejection(Rejection { code, effect, message, data }: &Rejection) -> Js {
 impl Promise {
     /// It is to leave as a promise of this type, and its holder will get all of its value.
     pub fn check_is_within(&self, of: TypeId) {
-        if compare::drops(self.cut_to.get(), of) {
+        // Any promise fits any variant of a union, so the type that it came by counts too.
+        let is_uncut = |declared| compare::drops(self.cut_to.get(), declared);
+        if *vat::type_of(of) != Type::Unknown && (is_uncut(of) || is_uncut(self.result.get())) {
             fault::trap(
                 "this promise's value may have more in it than is declared where it goes; await it first, \
                  or declare that value as `unknown` to pass all of it on",

@@ -167,6 +167,30 @@ fn no_set_or_map_misses_a_stored_copy_of_a_constant_in_silence() {
 }
 
 #[test]
+fn a_stored_key_is_never_told_from_its_constant_in_silence() {
+    let source = class(
+        "all = new StoredMap<Uint8Array, 1>(); keep() { this.all.set(KEY, 1) } has() { return [...this.all.keys()].includes(KEY) }",
+    );
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&format!("const KEY = Uint8Array.of(7); {source}")));
+    desk.ask("keep", ());
+    desk.fails("has", (), Code::Trapped, "stored as a copy");
+}
+
+#[test]
+fn a_set_may_have_thousands_of_constants_and_stored_objects() {
+    let constants = "const rows = (first: number) => Array.from({ length: 1000 }, (_, index) => ({ code: first + index }));
+        const USUAL = rows(0);";
+    let source = class(
+        "own: { code: number }[] = []; keep() { this.own = rows(5000) } count() { return new Set([...USUAL, ...this.own]).size }",
+    );
+    let (world, [kernel, _]) = world();
+    let desk = deploy(&world, kernel, &module(&format!("{constants} {source}")));
+    desk.ask("keep", ());
+    assert_eq!(desk.ask("count", ()), 2000);
+}
+
+#[test]
 #[should_panic = "false in silence"]
 fn known_issue_a_stored_copy_is_not_a_constant_that_an_upgrade_has_changed() {
     let with = |usual: &str| {

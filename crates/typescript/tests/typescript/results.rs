@@ -162,6 +162,7 @@ fn a_promise_leaves_only_if_its_value_can_have_no_undeclared_property() {
         sent(bank: Ref<Bank>) { return E(this).take([E(bank).customer()]) } take(it: [Sent<Name>]): void {}
         kept?: Sent<Name>; keep(bank: Ref<Bank>) { this.kept = E(bank).customer() } shown(): [Sent<Name>] { return [this.kept!] }
         async awaited() { return this.kept }
+        either(bank: Ref<Bank>): [Sent<string>] | [Sent<Name>] { return [E(bank).customer()] }
         whole(bank: Ref<Bank>): [Sent<unknown>] { return [E(bank).customer()] }
         name(): Name { return { name: 'ann' } } own(bank: Ref): [Sent<Name>] { return [E(this).name()] }
         async redeem(method: string, bank: Ref) { return (await call<[Sent<unknown>]>(this, method, bank))[0] }",
@@ -169,7 +170,7 @@ fn a_promise_leaves_only_if_its_value_can_have_no_undeclared_property() {
     let (world, [near, far]) = world();
     let desk = deploy(&world, near, &module(&format!("{NAMES} {source}")));
     let bank = deploy(&world, far, &module(&class(BANK))).reference();
-    for method in ["ticket", "followed", "sent"] {
+    for method in ["ticket", "followed", "sent", "either"] {
         desk.fails(method, (bank,), Code::Trapped, "await it first…`unknown`");
     }
     desk.ask("keep", (bank,));
