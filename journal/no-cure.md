@@ -1,0 +1,44 @@
+# Faults that have no cure
+
+**Problem.** Several known losses had outlasted many fixes. Each needed either a cure or a reason to stop looking.
+
+**Method.** A fault counts as having none if there are two runs that the machines which are left cannot tell apart, and in one of them they must serve. Each argument was then given to
+an independent reader to refute. Those that stood are in [the known issues](../docs/known-issues.md#limits-that-have-no-cure). The rest stay open bugs.
+
+## Those that stood
+
+| Fault | The run in which it must serve | The run that looks the same |
+|---|---|---|
+| One copy is rolled back | Power is lost at t, and it starts later. | It confirms a write to one client, tells no peer, and is put back to t. Anything outside that is marked before each confirmation, a TPM's counter included, is a second copy. |
+| One copy loses both syncs | Power is lost just before the write. | The disk drops both syncs, and then loses power. More syncs only change "both" to "all". |
+| One of three is resumed from a snapshot | A dies at t, while B is frozen and C cut off for a while. | C is cut off at t. A and B confirm a write, A dies, and B goes back to t. Among two or four, any two quorums share a copy that has not forgotten. A hypervisor's generation ID would tell B, where there is one. |
+| An image from before `force-join` | F stops cleanly, the leader dies, and F starts again beside K. | K is cut off, F is forced past it and confirms a write, the leader dies, and F's disk goes back to its stop. |
+| A replaced machine confirms | One faulty member claims to know a later incarnation. | One honest member says so, of a replacement that shares no key with it. |
+| A withdrawal crosses an appointment | The old governors' stolen keys sign after they were replaced. | They signed just before. No clock is trusted, and one order of decisions would need consensus, which a cut stops. |
+| A kernel misses a decision | There was none, and the other members are away. | There was one, and it reaches only the member that was shut out. |
+| A reference dies with its giver | The giver gave it to no one, so the object must be collected. | The giver added a taker and handed it on, while cut off from the home. |
+| A fulfilled promise is in doubt, or waits | The call that was pipelined on it may yet arrive, and a later one must not overtake it. | It never will. One object has one local ID, so calls by way of the promise cannot be held apart. |
+| A URL from after the backup, with every list lost | Its holder revoked it during a cut, so a thief who has it must be refused. | No one revoked it. This one has had no second reader. |
+| `urls.revoked` goes back too | Nothing was revoked since the image. | Something was, and no other machine lists it. |
+
+Four more need no second run:
+
+- **What only lost machines had:** lines of the record of actions, a settlement with no witness, and pruned terms. A payment within a bank has two records, at its bank and its hub.
+  A third would cost each a round trip and could be lost too, so that one is a trade.
+- **A stolen disk has every URL.** A kernel that restarts unattended keeps its keys there. For `store/` alone, tokens could be derived from `key.pem`.
+- **A member keeps what it was given.** The kernel cannot tell a share that the bank meant from one that its operator made for themselves.
+- **A bank that reaches no witness cannot pay within itself,** however many copies it has, while every answer must outlast the loss of all of them.
+
+## Those that were refuted
+
+| Claim | The cure that the reader found |
+|---|---|
+| A lost key cannot be told from a new one | Its client knows. A repeat could carry the age of its first try, and a restored kernel refuse an unknown key that is older than its restore. It stands for a bare key. |
+| A rolled-back disk cannot name where histories part | "Nothing is shared" is always safe while nothing is pruned, and a running hash in each cursor would prove an earlier one. |
+| A line's time is lost beside its escrow | A witness or the other ledger has the try, and lines could be dated by the decision that is sealed there. |
+| A payment that has left cannot be overtaken | The bank is beside its ledger, and can have that turn the offer back when a higher priority joins. |
+| A worker of 0.6 gave an unknown key | The key is unknown, but a new worker could count those rows as in doubt, and not be silent. |
+| A spare hub cannot know of a split | It cannot, but the bank could give an error to repeat. |
+| A lost giver's holds must stay | The stranger could say by way of a member that it claims nothing. That needs a new message. |
+| The archive must lag after a start | It is a choice: the kernel could confirm nothing until the archive has its rows. |
+| Only the last 100,000 of 0.6's settlements can be logged | The rest could go to a ledger as their witness. |
