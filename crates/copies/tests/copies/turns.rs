@@ -64,3 +64,11 @@ fn a_disk_that_hangs_for_good_still_loses_the_lead_and_patience_fades() {
         assert!(ms <= most_ms, "{ms} ms");
     }
 }
+
+#[test]
+#[should_panic(expected = "the lead went on moving")]
+fn known_issue_pauses_of_over_half_a_second_in_turn_never_stop_moving_the_lead() {
+    let mut world = World::with_seed(1);
+    let moves = [3, 10].map(|rounds| take_turns(&mut world, |world, copy| world.stall(copy, 800), rounds));
+    assert!(moves[1] == 0, "the lead went on moving: {moves:?}");
+}
