@@ -1,4 +1,4 @@
-# With one machine dead, a crash of a second copy stops the kernel (open)
+# With one machine dead, a crash of a second copy stops the kernel (open for the first minute)
 - **Found by:** the independent check of clients' records (case record/12; row 3.8).
 - **How it shows:** two copies with intact disks run, and no call does, until `copies force-join`.
 - **Cause:** the restarted copy cannot show that its disk is current, so it waits to hear from both others.
@@ -11,7 +11,7 @@
   disk was rolled back. Any rule must therefore give up 1, or 2, or the promise that one disk may be rolled back. That A was
   leading does not help: in 3 it has been deposed unawares. Nor does a note in B's memory: see memory-vouched-for-an-old-disk.md.
 - **With [four copies](../four-copies.md)** the kernel goes on.
-- **Not done:** A and B could vote out a silent C, after which B would need to hear only from A. That is safe, and gives up 2 for 1. It would also
-  stop a kernel that loses A while C is cleanly stopped, and `force-join` could not mend either, since B would be one of only two voters.
+- **The trade that was taken:** after a minute, A and B [vote out](../voting-out.md) a silent C, and B then needs to hear only from A. That is safe, and gives up 2 for 1. It also
+  stops a kernel that loses A while C is cleanly stopped, and `force-join` cannot mend either, since B is one of only two voters. An empty store under A's number does.
 - **Test:** Runs 1 and 3 are `with_one_machine_dead_a_second_restart_waits_for_the_operator` and
   `an_old_disk_and_a_lagging_copy_wait_for_the_one_that_is_up_to_date` in crates/copies/tests/copies/rejoining.rs.

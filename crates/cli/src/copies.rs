@@ -77,6 +77,12 @@ impl CopiesVerb {
                     copies.len() > 2 || waiting_for.is_empty(),
                     "a pair serves only with both copies; start the other, with an empty store if its own is lost"
                 );
+                let voters = Vec::from_iter(copies.iter().filter(|copy| copy.voter).map(|copy| copy.number));
+                ensure!(
+                    voters.len() != 2 || !voters.iter().any(|voter| waiting_for.contains(voter)),
+                    "only copies {voters:?} vote, and the kernel needs both; start the one that is away, with an empty \
+                     store if its own is lost"
+                );
                 consent.ask(format_args!(
                     "Copy {this} has not heard from {waiting_for:?}, so it cannot tell whether its own disk is up to date.\n\
                      If that disk was emptied, restored or rolled back, going on can lose work that was confirmed."

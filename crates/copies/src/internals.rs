@@ -30,6 +30,8 @@ pub(crate) trait Internals {
     fn refusal_of(&self, append: &Message) -> Option<Message>;
     /// Puts them in place of entries with the same indexes and terms, and of all after those. No sync may be owed.
     fn replace_entries(&mut self, entries: &[Entry]);
+    /// Takes them from a log that ends in `term`, with no leader, and gives up any candidacy. No sync may be owed.
+    fn adopt_entries(&mut self, term: u64, entries: &[Entry], committed: u64);
     /// Whether this copy is asking for such a vote.
     fn awaits(&self, vote: &Message) -> bool;
     /// Proposes them all in one message to each follower. This copy must lead, and not be handing over.
@@ -108,6 +110,17 @@ impl Internals for RawNode<RaftLog> {
         let log = &mut self.raft.raft_log;
         log.append(entries);
         log.persisted = log.persisted.min(entries[0].index - 1);
+    }
+
+    fn adopt_entries(&mut self, term: u64, entries: &[Entry], committed: u64) {
+        if term > self.raft.term {
+            self.abstain_in(term)
+        } else {
+            self.step_down()
+        }
+        self.replace_entries(entries);
+        let log = &mut self.raft.raft_log;
+        log.commit_to(committed.min(log.last_index()));
     }
 
     fn awaits(&self, vote: &Message) -> bool {

@@ -57,6 +57,8 @@ pub struct Config {
     /// The leader sends a heartbeat every two ticks, and a follower stands after 11 without one. Under traffic they count
     /// in beats, which are a quarter as long.
     pub tick_us: u64,
+    /// One of three voters is voted out once both others have heard nothing from it for so long.
+    pub absent_ticks: u64,
     /// About how much one message carries, of log or of checkpoint.
     pub message_bytes: usize,
 }
@@ -73,6 +75,7 @@ impl Config {
             incarnation_to_end: None,
             trusted: false,
             tick_us: 50_000,
+            absent_ticks: 1200,
             message_bytes: 256 << 10,
         }
     }

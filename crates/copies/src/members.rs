@@ -3,6 +3,8 @@
 //! A change takes effect once it is known to be committed, and only one is uncommitted at a time. So a copy that
 //! restarts knows that all but the last change in its log are committed, with no commit index on disk. Each change
 //! is followed by a repeat of itself, so that the last one soon changes nothing.
+//!
+//! One of three voters that is long absent is **voted out**: it becomes a learner, and so votes again once it is ready.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -31,11 +33,23 @@ pub(crate) struct Guard {
 
 /// So many voters lose nothing with a disk. No change leaves fewer.
 pub(crate) const PAIR: usize = 2;
+/// So many may vote one of their number out.
+pub(crate) const THREE: usize = 3;
 /// So many voters outlast two faults.
 pub(crate) const FOUR: usize = 4;
 
 pub(crate) fn quorum(voters: usize) -> usize {
     voters / 2 + 1
+}
+
+/// Whether a log leaves just two voters, and how surely.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Pairing {
+    None,
+    /// It holds the repeat of that change, which may not be committed.
+    Repeated,
+    /// That is committed, so both have had it, and no other copy can be elected.
+    Settled,
 }
 
 impl Members {
@@ -106,6 +120,13 @@ impl Members {
         }
         Some(next)
     }
+
+    /// With one of three voters made a learner, if just those three are wanted.
+    pub fn voting_out(&self, absent: u64, wanted: &[u64]) -> Option<Self> {
+        let are_three = self.voters.len() == THREE && self.voters == wanted.iter().copied().collect();
+        let mut next = Self { repeat: false, learners: [absent].into(), ..self.clone() };
+        (are_three && self.repeat && self.learners.is_empty() && next.voters.remove(&absent)).then_some(next)
+    }
 }
 
 /// The members in force, and the changes to them that the log holds.
@@ -154,6 +175,31 @@ impl History {
     pub fn has_four_voters(&self) -> bool {
         let voters = &self.current.voters;
         voters.len() == FOUR && self.pending.iter().all(|(_, members)| members.voters == *voters)
+    }
+
+    pub fn pairing(&self) -> Pairing {
+        let voters = &self.current.voters;
+        let mut pending = self.pending.iter().map(|(_, members)| members);
+        if voters.len() != PAIR || pending.clone().any(|members| members.voters != *voters) {
+            Pairing::None
+        } else if self.current.repeat {
+            Pairing::Settled
+        } else if pending.any(|members| members.repeat) {
+            Pairing::Repeated
+        } else {
+            Pairing::None
+        }
+    }
+
+    pub fn is_being_voted_out(&self, copy: u64) -> bool {
+        self.current.voters.contains(&copy)
+            && self.pending.iter().any(|(_, next)| next.learners.contains(&copy))
+    }
+
+    /// Whether the log leaves two voters, now or soon, and this copy is not one of them.
+    pub fn is_outside_pair(&self, copy: u64) -> bool {
+        let mut all = self.pending.iter().map(|(_, members)| members).chain([&self.current]);
+        all.any(|members| members.voters.len() == PAIR && !members.voters.contains(&copy))
     }
 
     pub fn possible_voters(&self) -> BTreeSet<u64> {

@@ -16,6 +16,7 @@ use vatkeep_store::{Age, Entry, Position};
 use crate::{
     Trouble, encode,
     forks::Proof,
+    members::Pairing,
     raft_log::{from_raft, to_raft},
 };
 
@@ -135,6 +136,20 @@ pub(crate) enum Body {
     },
     /// See [`crate::Core::send_errand`].
     Errand(Bytes),
+    /// From a copy that knows of no leader and cannot stand. It is sent again at each report that shows a need.
+    Loan(Loan),
+}
+
+/// Entries that follow the last that the two logs seem to share.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Loan {
+    /// Of the sender's last entry. Its log is the start of that term's leader's.
+    pub term: u64,
+    pub after: Position,
+    pub digest: Option<u64>,
+    pub entries: Vec<Entry>,
+    /// In the sender's log.
+    pub committed: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -198,6 +213,9 @@ pub(crate) struct Past {
     /// See [`crate::Status::has_stayed_up`].
     pub has_stayed_up: bool,
     pub stalls: Stalls,
+    pub pairing: Pairing,
+    /// A voter that the sender would have voted out. See [`crate::Config::absent_ticks`].
+    pub absent: Option<u64>,
 }
 
 /// The longest that the sender has lately seen end well: of a leader that was replaced for it, and its own as a follower.

@@ -16,17 +16,24 @@
 //! Step 1 rests on the other disks. So an empty voter does not go on beside a second one, unless that has a pledge.
 //!
 //! With four voters, two others have all that this copy helped to do. So any two that have stores will do in step 1.
+//!
+//! With two voters, the other has all of it, and any change of the voters too. So it alone will do, if the more recent of
+//! the two logs leaves those two: at most one of the disks has gone back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use vatkeep_store::Position;
 
 use crate::{
     Config,
+    members::Pairing,
     message::{Lineage, Pledge, Report},
 };
 
-/// One of four waits this long for the last copy, in case a second disk has gone back too.
+/// A copy that can do without the last one waits this long for it, in case a second disk has gone back too.
 const LAST_COPY_TICKS: u64 = 60;
 
 /// Raft's order of logs.
@@ -63,6 +70,9 @@ pub(crate) struct Own<'a> {
     pub last: Position,
     pub pledge: Option<Pledge>,
     pub has_four_voters: bool,
+    pub pairing: Pairing,
+    /// Those of the members that may vote.
+    pub voters: BTreeSet<u64>,
 }
 
 struct Heard {
@@ -167,6 +177,25 @@ impl Rejoin {
         self.has_two_sound_of_four(own) || (has_waited && self.holders(four).count() >= 2)
     }
 
+    /// The other voter, if its report and this copy's log show between them that there is just one.
+    fn partner(&self, own: &Own) -> Option<(u64, &Report)> {
+        let mut reports = self.heard.iter().map(|(&copy, heard)| (copy, &heard.latest));
+        reports.find(|&(copy, report)| {
+            let pair = BTreeSet::from([own.config.this, copy]);
+            let ours = Some(own.pairing).filter(|_| own.voters == pair);
+            let theirs = report.past.map(|past| past.pairing).filter(|_| report.vitals.voters == pair);
+            match recency(own.members.0).cmp(&recency(report.members.0)) {
+                Ordering::Greater => ours == Some(Pairing::Settled),
+                Ordering::Less => theirs == Some(Pairing::Settled),
+                Ordering::Equal => [ours, theirs].iter().all(|it| it.is_some_and(|it| it != Pairing::None)),
+            }
+        })
+    }
+
+    fn has_heard_enough_of_pair(&self, own: &Own) -> bool {
+        self.partner(own).is_some_and(|(_, report)| report.is_intact() || self.ticks >= LAST_COPY_TICKS)
+    }
+
     /// One of four takes its floor from the other two if the third has gone, perhaps with entries that only it had.
     pub fn tick(&mut self, is_heard_within: impl Fn(u64, u64) -> bool) {
         self.ticks += 1;
@@ -195,7 +224,8 @@ impl Rejoin {
     }
 
     pub fn unheard(&self, own: &Own) -> Vec<u64> {
-        let waits = self.phase == Phase::Listening && !self.overridden && !self.has_heard_enough_of_four(own);
+        let has_heard_enough = self.has_heard_enough_of_four(own) || self.has_heard_enough_of_pair(own);
+        let waits = self.phase == Phase::Listening && !self.overridden && !has_heard_enough;
         let unheard = |copy: &u64| waits && !self.heard.contains_key(copy);
         self.others(own).into_iter().filter(unheard).collect()
     }
@@ -238,6 +268,11 @@ impl Rejoin {
         };
         let others = self.others(own);
         self.heard.retain(|copy, _| others.contains(copy));
+        // What only a learner has was never confirmed, and no leader may ever have it.
+        if let Some((partner, _)) = self.partner(own) {
+            let learners = self.heard.iter_mut().filter(|(copy, _)| **copy != partner);
+            learners.for_each(|(_, heard)| heard.lowest_last = (0, 0));
+        }
         self.other_three = self.four(own).map(|four| four & &others).unwrap_or_default();
         let terms = self.heard.values().map(|heard| heard.latest.term);
         let is_voter = |copy| self.voters().is_none_or(|voters| voters.contains(copy));

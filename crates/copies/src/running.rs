@@ -14,6 +14,7 @@ mod handing_over;
 mod health;
 mod hearing;
 mod leading;
+mod lending;
 mod lineage;
 mod notices;
 mod pulsing;
@@ -21,6 +22,7 @@ mod reporting;
 mod screening;
 mod sparing;
 mod standing_by;
+mod voting_out;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -86,6 +88,7 @@ pub(crate) struct Running {
     lineage: Option<Lineage>,
     history: History,
     session: u64,
+    opened_at_tick: u64,
     links: BTreeMap<u64, Link>,
     rejoin: Rejoin,
     /// That of any pledge that a keeper has offered, even if this store does not bear it out.
@@ -184,6 +187,7 @@ impl Running {
             lineage,
             history,
             session: context.rng.u64(1..),
+            opened_at_tick: context.tick,
             links: BTreeMap::new(),
             rejoin: Rejoin::new(context.config.trusted),
             pledged_term: 0,
@@ -436,6 +440,8 @@ impl Running {
                     self.report_to(context, message.to);
                     late
                 }
+                // Or it could commit that change in place of a voter that stays, and be unable to lead or to fill that one.
+                MessageType::MsgAppend if self.history.is_being_voted_out(message.to) => continue,
                 MessageType::MsgAppend if !self.note_append(context, &message) => continue,
                 // A copy that cannot lead must not be the one with the most recent log after a crash or a power cut.
                 MessageType::MsgAppend => late || self.history.current.learners.contains(&message.to),
@@ -479,8 +485,12 @@ impl Running {
             if let Some(change) = before.change_to(&self.history.current) {
                 self.node.apply_conf_change(&change).expect("each change is one step");
                 let now = &self.history.current;
-                context
-                    .note(format!("copies {:?} vote, and {:?} are being filled", now.voters, now.learners));
+                context.note(match before.voters.intersection(&now.learners).next() {
+                    Some(copy) => {
+                        format!("copy {copy} has long been silent, and is voted out until it has caught up")
+                    }
+                    None => format!("copies {:?} vote, and {:?} are being filled", now.voters, now.learners),
+                });
             }
         }
         self.node.advance_apply_to(committed);

@@ -1,6 +1,8 @@
 //! Fixed seeds of the random simulation. They have a process of their own, since the watchdog counts all its memory.
 
-use vatkeep_sim::{FIRST_CRAMPED_SEED, FIRST_SEED_WITH_CORES, FIRST_WIDE_SEED, run_seed, run_seeds};
+use vatkeep_sim::{
+    FIRST_CRAMPED_SEED, FIRST_HASTY_SEED, FIRST_SEED_WITH_CORES, FIRST_WIDE_SEED, run_seed, run_seeds,
+};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
@@ -79,6 +81,16 @@ fn the_first_seeds_with_three_copies_lose_nothing() {
     ] {
         assert!(report.counters.get(path) > 0, "no seed reached: {path}");
     }
+    assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);
+}
+
+#[test]
+fn seeds_in_which_copies_are_voted_out_and_taken_back_lose_nothing() {
+    let report = run_seeds(FIRST_HASTY_SEED..FIRST_HASTY_SEED + 40, 3, 2, 1);
+
+    assert_eq!(report.failures, []);
+    assert!(report.counters.get("copies voted out") > 40);
+    assert!(report.counters.get("disks lost beside a copy that was voted out") > 0);
     assert_eq!([report.counters.get("calls in doubt"), report.counters.get("fences")], [0, 0]);
 }
 

@@ -159,6 +159,40 @@ async fn with_one_copy_dead_a_restarted_one_waits_for_the_operator() {
 }
 
 #[tokio::test]
+async fn a_dead_copy_is_voted_out_so_that_the_others_come_back_from_crashes_and_is_then_taken_back() {
+    let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
+    let [dead, first, second] = [0, 1, 2].map(|copy| Slot { kernel: 2, copy });
+    world.settle("first", 5).await;
+    world.at(first).ok("copies status --wait").await;
+    world.network.kill(dead);
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    for (slot, command) in [(first, "status"), (second, "check")] {
+        world.at(slot).until(command, "Copy 1 is voted out").await;
+        world.at(slot).until(command, "cannot stand in for either").await;
+    }
+    for (id, slot) in [("second", first), ("third", second)] {
+        world.network.kill(slot);
+        world.network.start(slot).unwrap();
+        world.settle(id, 7).await;
+    }
+
+    [first, second].into_iter().for_each(|slot| world.network.kill(slot));
+    world.network.start(first).unwrap();
+    world.at(first).until("check", "needs copy 3").await;
+    world.at(first).refuses("copies force-join --yes", "needs both").await;
+    world.network.start(second).unwrap();
+    world.settle("fourth", 9).await;
+
+    world.network.start(dead).unwrap();
+    for slot in [dead, second] {
+        world.at(slot).until("status", ALL_SOUND).await;
+    }
+    world.network.kill(first);
+    world.settle("fifth", 2).await;
+    assert_eq!(world.account(1).await, (30, 0));
+}
+
+#[tokio::test]
 async fn with_one_copy_dead_the_others_are_stopped_and_started_in_turn_with_no_override() {
     let world = World::on(Network::create(Options { copies: 3, ..World::options() }).unwrap()).await;
     let [dead, first, second] = [0, 1, 2].map(|copy| Slot { kernel: 2, copy });

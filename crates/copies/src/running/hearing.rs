@@ -59,6 +59,10 @@ impl Running {
                 }
                 Ok(())
             }
+            Body::Loan(loan) => {
+                self.borrow(context, loan);
+                Ok(())
+            }
             Body::Leaving => {
                 self.suspect(context, from);
                 Ok(())
@@ -155,7 +159,11 @@ impl Running {
         lineage: Option<Lineage>,
     ) -> Result<()> {
         self.pledged_term = report.vitals.kept_pledge.map_or(0, |it| it.term).max(self.pledged_term);
-        report.vitals.kept_pledge.take_if(|pledge| !self.bears_out(pledge));
+        // One of a pair rejoins without meeting a learner, whose pledge may therefore be stale.
+        report
+            .vitals
+            .kept_pledge
+            .take_if(|pledge| !self.bears_out(pledge) || self.history.is_outside_pair(from));
         let holds = lineage.filter(|_| report.last.index > 0);
         // A store of another history says nothing of this one's, so that copy might as well be dead.
         if holds.zip(self.lineage).is_none_or(|(theirs, ours)| theirs == ours) {
@@ -170,6 +178,7 @@ impl Running {
         }
         if lineage == self.lineage {
             self.date_by(context, &report);
+            self.lend(context, from, &report)?;
         }
         if self.lineage.is_none_or(|ours| lineage == Some(ours)) {
             self.hear_of_boot(context, &report);
@@ -228,6 +237,8 @@ impl Running {
             last: self.store().last(),
             pledge: context.pledge,
             has_four_voters: self.history.has_four_voters(),
+            pairing: self.history.pairing(),
+            voters: self.history.possible_voters(),
         }
     }
 

@@ -392,7 +392,7 @@ impl Running {
         let ready = |copy| self.is_within(LAG_TICKS, context, copy);
         let change = current.next(config.this, &config.wanted, reachable, ready);
         let only_guard = || begins_guard.then(|| Members { repeat: false, ..current.clone() });
-        if let Some(next) = change.or_else(only_guard) {
+        if let Some(next) = change.or_else(only_guard).or_else(|| self.voting_out(context)) {
             let last = raft.raft_log.last_index();
             let since = current.guard.map(|guard| guard.since).or(begins_guard.then_some(last + 1));
             let next = Members { guard: since.map(|since| Guard { since, digest: self.digest() }), ..next };

@@ -8,7 +8,7 @@ use crate::{
     core::Context,
     link::Link,
     measures::LAG_TICKS,
-    members::{FOUR, PAIR, quorum},
+    members::{FOUR, PAIR, THREE, quorum},
     message::{Body, Extras, Outlook, Past, Report, Standing, Vitals},
     rejoin::Phase,
 };
@@ -16,6 +16,8 @@ use crate::{
 const LAST_RESORT: &str = "run `vatkeep stop`, `vatkeep backup FILE --yes` and `vatkeep restore FILE` at a copy whose store \
                            is intact, and start the others with empty stores";
 const REFILL: &str = "If that copy's store or machine is lost, start an empty store under the same number";
+const VOTED_OUT: &str = "is voted out until it has caught up. Meanwhile the other two come back from a crash unaided, but \
+                         it cannot stand in for either, so the kernel stops while one of them is away";
 
 impl Running {
     pub(super) fn others(&self, context: &Context) -> BTreeSet<u64> {
@@ -87,6 +89,8 @@ impl Running {
                 digest: self.history.guarded_since().and(store.digest_at(store.last().index)),
                 has_stayed_up: context.has_stayed_up,
                 stalls: self.forbearance.seen(),
+                pairing: self.history.pairing(),
+                absent: self.absent_voter(context),
             }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
@@ -150,6 +154,7 @@ impl Running {
         let mut numbers = self.others(context);
         numbers.insert(config.this);
         let mut status = Status {
+            this: config.this,
             role: match self.rejoin.phase {
                 _ if self.damaged => Role::Down,
                 Phase::Joined if self.leads() => Role::Leader,
@@ -169,6 +174,18 @@ impl Running {
         };
         status.alarm = self.alarm(context, &status);
         status
+    }
+
+    /// The one of three copies that does not vote. A newcomer that is being filled is in the same position.
+    fn voted_out(&self, status: &Status) -> Option<u64> {
+        let is_pair_of_three = status.copies.len() == THREE && self.history.current.voters.len() == PAIR;
+        status.copies.iter().find(|copy| is_pair_of_three && !copy.voter).map(|copy| copy.number)
+    }
+
+    /// The other voter, if a third copy is voted out.
+    fn partner_of_three<'a>(&self, status: &'a Status) -> Option<&'a CopyStatus> {
+        self.voted_out(status).filter(|&copy| copy != status.this)?;
+        status.copies.iter().find(|copy| copy.voter && copy.number != status.this)
     }
 
     fn alarm(&self, context: &Context, status: &Status) -> Option<String> {
@@ -194,9 +211,11 @@ impl Running {
         let (size, in_words) = match wanted.len() {
             PAIR => (PAIR, "two"),
             FOUR.. => (FOUR, "four"),
-            _ => (3, "three"),
+            _ => (THREE, "three"),
         };
         let is_pair = status.copies.len() == PAIR;
+        let partner = self.partner_of_three(status);
+        let missed_partner = partner.filter(|it| !it.reachable && status.leader.is_none());
         Some(if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
@@ -213,6 +232,10 @@ impl Running {
                 "copy {} has lost its store too, so the one that is left may lack records that were confirmed. Bring \
                  either store back, or {LAST_RESORT}",
                 list(also_lost)
+            )
+        } else if let Some(CopyStatus { number, .. }) = missed_partner {
+            format!(
+                "the third copy is voted out, so the kernel needs copy {number}, and has stopped. {REFILL}"
             )
         } else if is_pair && !status.waiting_for.is_empty() {
             format!("this copy has restarted, and needs copy {}. {REFILL}", list(status.waiting_for.clone()))
@@ -242,6 +265,8 @@ impl Running {
                 None if copy.reachable => format!("copy {} is catching up", copy.number),
                 None => format!("copy {} is away", copy.number),
             };
+            let trade =
+                self.voted_out(status).map(|copy| format!(". Copy {copy} {VOTED_OUT}")).unwrap_or_default();
             let others = status.copies.iter().filter(|copy| !is_sound_voter(copy)).map(explain);
             match others.collect::<Vec<_>>().join("; ") {
                 none if none.is_empty() => format!("the kernel has only {sound} of {in_words} copies"),
@@ -253,7 +278,7 @@ impl Running {
                      made sound, {LAST_RESORT}",
                     if size == FOUR { "third" } else { "second" }
                 ),
-                some => format!("the kernel is down to {sound} of {in_words} copies; {some}"),
+                some => format!("the kernel is down to {sound} of {in_words} copies; {some}{trade}"),
             }
         } else {
             stop_it?

@@ -15,4 +15,5 @@ mod slow_disks;
 mod threads;
 mod thrift;
 mod turns;
+mod voting_out;
 mod world;

@@ -4,10 +4,6 @@ use vatkeep_store::SimDisk;
 
 use crate::world::World;
 
-fn voters(world: &World, copy: u64) -> Vec<u64> {
-    world.status(copy).copies.iter().filter(|copy| copy.voter).map(|copy| copy.number).collect()
-}
-
 #[test]
 fn a_pair_stops_without_one_copy_whatever_the_operator_says_and_goes_on_with_an_empty_one() {
     for lost in [1, 2] {
@@ -35,7 +31,7 @@ fn three_become_two_and_three_again_while_they_serve() {
         world.heal();
         world.kill(leaver);
         world.confirm_more();
-        assert_eq!((voters(&world, pair[0]), world.status(pair[0]).alarm), (pair.clone(), None));
+        assert_eq!((world.voters(pair[0]), world.status(pair[0]).alarm), (pair.clone(), None));
         world.set_wanted(&[pair[0], pair[1], 4]);
         world.heal();
         world.kill(pair[0]);

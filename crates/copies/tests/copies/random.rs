@@ -78,8 +78,8 @@ fn replace_a_copy(world: &mut World) {
     world.heal();
 }
 
-fn run(copies: u64, seed: u64, is_busy: bool) {
-    let mut world = World::of(copies, seed);
+pub fn run(mut world: World, is_busy: bool) {
+    let copies = world.wanted.len();
     world.is_busy = is_busy;
     world.mishaps_per_mille = [0, 5, 50][world.rng.usize(..3)];
     let mut images = BTreeMap::new();
@@ -95,8 +95,8 @@ fn run(copies: u64, seed: u64, is_busy: bool) {
 
 /// One copy in each round stops, cleanly or not, and comes back on any disk that it has ever had, again and again,
 /// while the others stop, die or are cut off.
-fn stop_and_roll_back(copies: u64, seed: u64) {
-    let mut world = World::of(copies, seed);
+pub fn stop_and_roll_back(mut world: World) {
+    let copies = world.wanted.len() as u64;
     world.mishaps_per_mille = [0, 0, 20][world.rng.usize(..3)];
     let mut images = Vec::new();
     for _ in 0..5 {
@@ -135,8 +135,8 @@ fn stop_and_roll_back(copies: u64, seed: u64) {
 }
 
 /// One copy in each round has its volume replaced under its process, by any image of it or by an empty one.
-fn replace_volumes(copies: u64, seed: u64) {
-    let mut world = World::of(copies, seed);
+pub fn replace_volumes(mut world: World, seed: u64) {
+    let copies = world.wanted.len() as u64;
     let mut images: BTreeMap<u64, Vec<SimDisk>> = BTreeMap::new();
     for _ in 0..5 {
         let forgetful = world.rng.u64(1..=copies);
@@ -167,7 +167,7 @@ fn replace_volumes(copies: u64, seed: u64) {
 
 #[test]
 fn no_volume_that_is_replaced_under_a_running_copy_loses_a_confirmed_record() {
-    each_seed(100, |seed| replace_volumes(3, seed));
+    each_seed(100, |seed| replace_volumes(World::of(3, seed), seed));
 }
 
 pub fn each_seed(count: u64, run: fn(u64)) {
@@ -180,7 +180,7 @@ pub fn each_seed(count: u64, run: fn(u64)) {
 
 #[test]
 fn no_mix_of_clean_stops_and_old_disks_loses_a_confirmed_record() {
-    each_seed(200, |seed| stop_and_roll_back(3, seed));
+    each_seed(200, |seed| stop_and_roll_back(World::of(3, seed)));
 }
 
 #[test]
@@ -206,24 +206,24 @@ fn a_leader_that_commits_its_own_removal_steps_down() {
 
 #[test]
 fn no_mix_of_faults_loses_a_confirmed_record_or_lets_a_stale_leader_answer() {
-    each_seed(400, |seed| run(3, seed, false));
+    each_seed(400, |seed| run(World::of(3, seed), false));
 }
 
 #[test]
 fn no_mix_of_faults_loses_a_confirmed_record_while_a_follower_is_spared() {
-    each_seed(60, |seed| run(3, seed, true));
+    each_seed(60, |seed| run(World::of(3, seed), true));
 }
 
 #[test]
 fn no_mix_of_faults_loses_a_record_that_four_copies_confirmed() {
-    each_seed(100, |seed| run(4, seed, seed % 8 == 0));
+    each_seed(100, |seed| run(World::of(4, seed), seed % 8 == 0));
 }
 
 #[test]
 fn no_mix_of_faults_or_old_disks_loses_a_record_that_a_pair_confirmed() {
     each_seed(100, |seed| {
-        run(2, seed, seed % 16 == 0);
-        stop_and_roll_back(2, seed);
-        replace_volumes(2, seed);
+        run(World::of(2, seed), seed % 16 == 0);
+        stop_and_roll_back(World::of(2, seed));
+        replace_volumes(World::of(2, seed), seed);
     });
 }

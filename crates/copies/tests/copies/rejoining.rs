@@ -78,6 +78,18 @@ fn with_one_machine_dead_a_second_restart_waits_for_the_operator() {
 }
 
 #[test]
+#[should_panic(expected = "never saw that more was confirmed")]
+fn known_issue_a_crash_before_a_dead_copy_is_voted_out_stops_two_intact_ones() {
+    let mut world = World::with_seed(4);
+    let [dead, crashed] = world.followers();
+    world.kill(dead);
+    world.run_ms(2000);
+    world.kill(crashed);
+    world.start(crashed);
+    world.confirm_more();
+}
+
+#[test]
 fn a_machine_that_goes_back_to_a_snapshot_taken_after_a_crash_vouches_for_nothing() {
     let mut world = World::with_seed(4);
     let (leader, [lagging, crashed]) = (world.leader(), world.followers());

@@ -49,6 +49,8 @@ pub struct World {
     /// Added to each message of a copy that runs a kernel, as by a link that leading fills.
     pub leading_delay_us: u64,
     pub upkeep_us: u64,
+    /// For each copy that starts from now on.
+    pub absent_ticks: u64,
     /// For each tenure, whether its kernel was told that the store is a copy.
     pub told_copied: Vec<bool>,
     /// What the last kernel was told of the age of its log's last record.
@@ -172,6 +174,7 @@ impl World {
             kept_log_bytes: 4096,
             leading_delay_us: 0,
             upkeep_us: u64::MAX / 4,
+            absent_ticks: Config::new(1, Vec::new()).absent_ticks,
             told_copied: Vec::new(),
             told_age: Age::UNKNOWN,
             written_us: BTreeMap::new(),
@@ -194,11 +197,21 @@ impl World {
     }
 
     pub fn of(copies: u64, seed: u64) -> Self {
-        let mut world = Self::empty(seed, &Vec::from_iter(1..=copies));
-        (1..=copies).for_each(|copy| world.start_with(copy, |config| config.may_found = copy == 1));
-        world.heal();
-        world.notes.clear();
-        world
+        Self::empty(seed, &Vec::from_iter(1..=copies)).founded()
+    }
+
+    pub fn founded(mut self) -> Self {
+        for copy in self.wanted.clone() {
+            self.start_with(copy, |config| config.may_found = copy == 1);
+        }
+        self.heal();
+        self.notes.clear();
+        self
+    }
+
+    /// As this copy has them.
+    pub fn voters(&self, copy: u64) -> Vec<u64> {
+        self.status(copy).copies.iter().filter(|copy| copy.voter).map(|copy| copy.number).collect()
     }
 
     pub fn machine(&mut self, copy: u64) -> &mut Machine {
@@ -245,6 +258,7 @@ impl World {
 
     pub fn start_with(&mut self, copy: u64, change: impl FnOnce(&mut Config)) {
         let mut config = Config { message_bytes: 1024, ..Config::new(copy, self.wanted.clone()) };
+        config.absent_ticks = self.absent_ticks;
         change(&mut config);
         let options =
             Options { kept_log_bytes: self.kept_log_bytes, upkeep_us: self.upkeep_us, ..Options::tiny() };

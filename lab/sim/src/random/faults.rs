@@ -24,6 +24,9 @@ impl Run {
     pub(super) fn plan_faults(&self, world: &mut World, load_us: u64) {
         self.plan_sickness(world, load_us);
         self.plan_hangs(world, load_us);
+        if world.setup.absent_ticks.is_some() {
+            self.plan_absences(world, load_us);
+        }
         let count = world.rng.u32(4..14);
         self.plan_disturbances(world, load_us, count);
         for _ in 0..if world.rng.u32(..8) == 0 { 60 } else { 0 } {
@@ -68,6 +71,34 @@ impl Run {
                 world.count("hung disks");
                 world.set_disk_hung(machine, true);
                 world.later(for_us, move |world| world.set_disk_hung(machine, false));
+            });
+        }
+    }
+
+    /// Copies stay away for long enough to be voted out. Meanwhile another may come back on an old or empty disk.
+    fn plan_absences(&self, world: &mut World, load_us: u64) {
+        for _ in 0..world.rng.u32(2..8) {
+            let (run, at_us) = (self.clone(), world.rng.u64(..load_us));
+            world.later(at_us, move |world| {
+                let kernel = world.rng.usize(world.all_kernels());
+                let (absent, forgetful) = (victim(world, kernel), victim(world, kernel));
+                let (away_us, image) = (world.rng.u64(300_000..1_500_000), world.image_of(forgetful));
+                if world.rng.bool() {
+                    world.isolate_machine(absent)
+                } else {
+                    world.power_off(absent)
+                }
+                world.later(away_us, move |world| {
+                    world.reconnect_machine(absent);
+                    world.start_machine(absent);
+                });
+                let strikes_us = world.rng.u64(..away_us + 300_000);
+                world.later(strikes_us, move |world| {
+                    if world.is_in_sound_pair(forgetful) && !run.memory.borrow().is_healed {
+                        world.count("disks lost beside a copy that was voted out");
+                        run.lose_disk(world, kernel, forgetful, &image);
+                    }
+                });
             });
         }
     }
@@ -242,9 +273,15 @@ impl Run {
         self.undo_later(world, move |world| run.introduce(world, vat, true));
     }
 
-    /// A flipped bit may lie unnoticed, so it is the last disk that its kernel loses.
     fn lose_copy(&self, world: &mut World, kernel: usize, machine: usize, image: &Backup) {
-        if !world.has_sound_copies(kernel) || world.is_damaged(kernel) {
+        if world.has_sound_copies(kernel) {
+            self.lose_disk(world, kernel, machine, image);
+        }
+    }
+
+    /// A flipped bit may lie unnoticed, so it is the last disk that its kernel loses.
+    fn lose_disk(&self, world: &mut World, kernel: usize, machine: usize, image: &Backup) {
+        if world.is_damaged(kernel) {
             return;
         }
         world.count("faults");

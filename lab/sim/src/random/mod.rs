@@ -19,6 +19,8 @@ pub const FIRST_WIDE_SEED: u64 = 1_000_000_000;
 pub const FIRST_SEED_WITH_CORES: u64 = 2_000_000_000;
 /// And from this one, cranks often pass their round's budget of bytes.
 pub const FIRST_CRAMPED_SEED: u64 = 3_000_000_000;
+/// And from this one, a silent copy of three is voted out in well under a second, and copies are often that long away.
+pub const FIRST_HASTY_SEED: u64 = 4_000_000_000;
 const FEWEST_CRANKS: u64 = 2000;
 
 /// What a run's clients and operators remember.
@@ -39,7 +41,11 @@ pub fn new_world(seed: u64, copies: usize, trace: bool) -> World {
     let mut rng = fastrand::Rng::with_seed(seed);
     let cores = if seed < FIRST_SEED_WITH_CORES { 1 } else { [2, 7][seed as usize % 2] };
     let round_bytes = if seed < FIRST_CRAMPED_SEED { usize::MAX } else { 32 << (seed / 2 % 8) };
-    let world = World::new(rng.u64(..), Setup { copies, cores, round_bytes, trace, ..Setup::draw(&mut rng) });
+    let absent_ticks = (seed >= FIRST_HASTY_SEED).then_some([12, 16, 24][seed as usize % 3]);
+    let world = World::new(
+        rng.u64(..),
+        Setup { copies, absent_ticks, cores, round_bytes, trace, ..Setup::draw(&mut rng) },
+    );
     world.say(format_args!("{:?}", world.setup));
     world.stage.borrow_mut().mood = Mood::draw(&mut rng);
     world.stage.borrow_mut().mood.is_wide = seed >= FIRST_WIDE_SEED;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vatkeep_copies::{Config, Core, Done, Job, Lane, Output, Trouble};
+use vatkeep_copies::{Config, Core, Done, Job, Lane, Output, Status, Trouble};
 use vatkeep_store::{Error, Options};
 
 use super::{
@@ -47,12 +47,25 @@ impl World {
                 .all(|machine| self.core(machine).is_some_and(|core| core.status().alarm.is_none()))
     }
 
+    /// Whether another of three is voted out, and this copy and its partner both say so, and are sound.
+    pub fn is_in_sound_pair(&mut self, machine: usize) -> bool {
+        let (kernel, this) = (self.machines[machine].kernel, self.copy_number(machine));
+        let sees_pair = |status: Status| {
+            let voters = Vec::from_iter(status.copies.iter().filter(|copy| copy.voter));
+            let has_both = [this, status.this].iter().all(|&it| voters.iter().any(|copy| copy.number == it));
+            status.copies.len() == 3 && has_both && voters.len() == 2 && voters.iter().all(|copy| copy.sound)
+        };
+        let statuses = self.copies_of(kernel).filter_map(|machine| Some(self.core(machine)?.status()));
+        statuses.map(sees_pair).filter(|&sees| sees).count() == 2
+    }
+
     pub(super) fn start_copy(&mut self, machine: usize, options: Options) {
         let (this, kernel) = (self.copy_number(machine), self.machines[machine].kernel);
         let may_found = this == 1 && !self.operator.has_run(kernel);
         let numbers = self.copies_of(kernel).map(|copy| self.copy_number(copy)).collect();
-        let config =
-            Config { may_found, tick_us: TICK_US, message_bytes: 2048, ..Config::new(this, numbers) };
+        let shipped = Config::new(this, numbers);
+        let absent_ticks = self.setup.absent_ticks.unwrap_or(shipped.absent_ticks);
+        let config = Config { may_found, tick_us: TICK_US, absent_ticks, message_bytes: 2048, ..shipped };
         let disk = Arc::new(self.machines[machine].disk.clone());
         let core = Core::new(disk, options, config, self.rng.u64(..), self.now_us);
         self.machines[machine].process = Some(Process::Copy(Box::new(core)));
@@ -199,6 +212,9 @@ impl World {
             Output::Note(text) => {
                 self.say(format_args!("m{machine} notes: {text}"));
                 self.count_trouble(machine, &text);
+                if text.contains("is voted out") && self.machines[machine].leader.is_some() {
+                    self.count("copies voted out");
+                }
                 if text.contains("the store is damaged") {
                     self.note_damage(machine, &text);
                 }

@@ -7,6 +7,8 @@ use vatkeep_kernel::Limits;
 pub struct Setup {
     pub kernels: usize,
     pub copies: usize,
+    /// One of three copies is voted out after so many ticks of silence, if not after the shipped number.
+    pub absent_ticks: Option<u64>,
     pub limits: Limits,
     pub engine: Options,
     pub store: vatkeep_store::Options,
@@ -43,6 +45,7 @@ impl Default for Setup {
         Self {
             kernels: 2,
             copies: 1,
+            absent_ticks: None,
             limits: Limits { checkpoint_bytes: 4096, ..Limits::default() },
             engine: Options::default(),
             store: vatkeep_store::Options::tiny(),

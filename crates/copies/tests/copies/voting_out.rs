@@ -1,0 +1,331 @@
+//! One of three copies that is long silent is voted out, and taken back once it has caught up.
+
+use vatkeep_store::SimDisk;
+
+use crate::{
+    random::{self, each_seed},
+    world::World,
+};
+
+/// It votes a copy out after this many ticks, in place of a minute.
+fn hasty(seed: u64, absent_ticks: u64) -> World {
+    let mut world = World::empty(seed, &[1, 2, 3]);
+    world.absent_ticks = absent_ticks;
+    world.founded()
+}
+
+/// The leader, or any copy if there is none.
+fn witness(world: &World) -> u64 {
+    world.leader().max(1)
+}
+
+fn await_voters(world: &mut World, count: usize) {
+    world.run_until("the voters changed", |world| world.voters(witness(world)).len() == count);
+}
+
+/// Returns the leader, the other voter and the copy that is dead.
+fn with_one_voted_out(seed: u64) -> (World, [u64; 3]) {
+    let mut world = hasty(seed, 40);
+    let (leader, [partner, dead]) = (world.leader(), world.followers());
+    world.power_off(dead);
+    await_voters(&mut world, 2);
+    world.run_ms(300);
+    (world, [leader, partner, dead])
+}
+
+#[test]
+fn after_a_minute_a_dead_copy_is_voted_out_and_the_others_crash_in_turn_and_together_unaided() {
+    let mut world = World::with_seed(1);
+    world.power_off(1);
+    world.run_ms(59_000);
+    assert_eq!(world.voters(2), [1, 2, 3]);
+    world.run_ms(2000);
+    for copy in [2, 3] {
+        let alarm = world.status(copy).alarm.unwrap();
+        assert!(alarm.contains("Copy 1 is voted out") && alarm.contains("cannot stand in"), "{alarm}");
+    }
+    for (crashed, most_ms) in [(&[2][..], 1000), (&[3], 1000), (&[2, 3], 4000), (&[3], 1000)] {
+        crashed.iter().for_each(|&copy| world.power_off(copy));
+        crashed.iter().for_each(|&copy| world.start(copy));
+        let ms = world.confirm_more();
+        assert!(ms <= most_ms, "{crashed:?}: {ms} ms");
+    }
+    world.heal();
+    world.power_off(2);
+    world.confirm_more();
+}
+
+#[test]
+fn either_of_the_two_may_come_back_empty_or_with_a_disk_from_before_the_vote() {
+    for (seed, is_empty) in (0..4).zip([false, false, true, true]) {
+        let mut world = hasty(seed, 40);
+        let (leader, [partner, dead]) = (world.leader(), world.followers());
+        let forgetful = if seed % 2 == 0 { leader } else { partner };
+        let old = if is_empty { SimDisk::new(1) } else { world.machine(forgetful).disk.image() };
+        world.power_off(dead);
+        world.run_ms(4000);
+        world.swap_disk(forgetful, old);
+        world.start(forgetful);
+        world.confirm_more();
+    }
+}
+
+#[test]
+fn a_copy_that_is_voted_out_cannot_stand_in_for_another_but_an_empty_store_can() {
+    let (mut world, [kept, lost, dead]) = with_one_voted_out(1);
+    world.swap_disk(lost, SimDisk::new(1));
+    world.start(dead);
+    world.run_ms(20);
+    world.core(dead).join_without_the_others();
+    world.assert_nothing_is_confirmed_for_ms(5000);
+    let alarm = world.status(kept).alarm.unwrap();
+    assert!(alarm.contains(&format!("needs copy {lost}")) && alarm.contains("same number"), "{alarm}");
+    world.heal();
+}
+
+#[test]
+fn a_disk_from_the_time_of_two_voters_does_not_go_on_without_the_third_once_that_is_back() {
+    for restarts in [false, true] {
+        let (mut world, [forgetful, lagging, third]) = with_one_voted_out(2);
+        let old = world.machine(forgetful).disk.image();
+        world.heal();
+        world.isolate(lagging);
+        world.run_ms(500);
+        world.power_off(third);
+        world.swap_disk(forgetful, old);
+        world.cuts.clear();
+        world.start(forgetful);
+        if restarts {
+            world.power_off(lagging);
+            world.start(lagging);
+        }
+        world.assert_nothing_is_confirmed_for_ms(10_000);
+        assert_eq!(world.status(forgetful).waiting_for, [third]);
+        assert_eq!(world.status(lagging).waiting_for, Vec::from_iter(restarts.then_some(third)));
+        world.heal();
+    }
+}
+
+#[test]
+fn a_pledge_that_was_left_with_the_copy_that_is_voted_out_vouches_for_no_disk() {
+    let (mut world, [leader, partner, third]) = with_one_voted_out(3);
+    // It rejoins, and then hears of nothing more from the leader, so it stays a learner.
+    world.start(third);
+    world.run_until("it had rejoined", |world| world.status(leader).copies[third as usize - 1].sound);
+    world.cuts.extend([(third, leader), (partner, leader), (leader, partner)]);
+    world.stop(partner);
+    let stopped = world.machine(partner).disk.image();
+    world.cuts.clear();
+    world.isolate(third);
+    world.start(partner);
+    world.confirm_more();
+    world.power_off(leader);
+    world.swap_disk(partner, stopped);
+    world.cuts.clear();
+    world.start(partner);
+    world.run_ms(5000);
+    assert_eq!((world.voters(partner).len(), world.status(partner).waiting_for), (2, vec![leader]));
+    world.heal();
+}
+
+#[test]
+fn two_and_four_never_shrink_and_nor_do_three_while_one_of_them_hears_the_third() {
+    for copies in [2, 3, 4] {
+        let mut world = World::empty(copies, &Vec::from_iter(1..=copies));
+        world.absent_ticks = 40;
+        let mut world = world.founded();
+        let (leader, silent) = (world.leader(), world.leader() % copies + 1);
+        if copies == 3 {
+            world.cuts.extend([(leader, silent), (silent, leader)])
+        } else {
+            world.power_off(silent)
+        }
+        world.run_ms(10_000);
+        assert_eq!(world.voters(leader), world.wanted);
+    }
+}
+
+#[test]
+fn a_copy_that_is_voted_out_can_be_replaced_or_dropped() {
+    for newcomers in [&[][..], &[4]] {
+        let (mut world, [leader, partner, _]) = with_one_voted_out(4);
+        world.set_wanted(&[&[leader, partner], newcomers].concat());
+        world.heal();
+    }
+}
+
+/// Runs until a change of the voters is at most a few messages away, or just past.
+fn approach_a_change(world: &mut World, third: u64, is_return: bool) {
+    if world.rng.bool() {
+        world.isolate(third)
+    } else {
+        world.power_off(third)
+    }
+    if is_return {
+        await_voters(world, 2);
+        world.run_ms(100);
+        world.cuts.clear();
+        if world.machine(third).core.is_none() {
+            world.start(third);
+        }
+        world.run_until("it was nearly back", |world| {
+            let copies = world.status(witness(world)).copies;
+            copies.iter().any(|copy| copy.number == third && copy.sound && copy.behind < Some(50))
+        });
+    } else {
+        world.run_ms(950);
+    }
+    let longest = if is_return { 80 } else { 700 };
+    let ms = world.rng.u64(..longest);
+    let (until_us, before) = (world.now_us + 1000 * ms, world.voters(witness(world)));
+    world
+        .run_until("it was time", |world| world.now_us >= until_us || world.voters(witness(world)) != before);
+}
+
+fn disturb(world: &mut World, forgetful: u64, images: &mut Vec<SimDisk>) {
+    let (copy, other) = (world.rng.u64(1..=3), world.rng.u64(1..=3));
+    images.push(world.machine(forgetful).disk.image());
+    match world.rng.u8(..15) {
+        0 => world.power_off(copy),
+        1 => world.stop(copy),
+        2 => world.isolate(copy),
+        3 => world.cuts.push((copy, other)),
+        4 | 5 => world.cuts.clear(),
+        6 => world.machine(copy).paused ^= true,
+        7 => world.machine(copy).sync_us = 50_000,
+        8 if world.machine(copy).core.is_some() => _ = world.core(copy).hand_over(None),
+        8 => {}
+        // The forgetful copy confirms records with one other, and comes back beside the one that lacks them.
+        9..12 => {
+            let lagging = (forgetful + world.rng.u64(..2)) % 3 + 1;
+            let helper = 6 - forgetful - lagging;
+            world.cuts.clear();
+            world.isolate(lagging);
+            let ms = world.rng.u64(..900);
+            world.run_ms(ms);
+            world.power_off(helper);
+            let old = images[world.rng.usize(..images.len())].image();
+            world.swap_disk(forgetful, old);
+            world.cuts.clear();
+            world.start(forgetful);
+            world.run_ms(4000);
+        }
+        _ => {
+            let old = images[world.rng.usize(..images.len())].image();
+            world.swap_disk(forgetful, old);
+        }
+    }
+    for copy in 1..=3 {
+        if world.machine(copy).core.is_none() && world.rng.bool() {
+            world.start(copy);
+        }
+    }
+    let longest = [4, 20, 300, 4000][world.rng.usize(..4)];
+    let ms = world.rng.u64(..longest);
+    world.run_ms(ms);
+}
+
+#[test]
+fn no_mix_of_faults_and_old_disks_around_either_change_loses_a_confirmed_record() {
+    each_seed(100, |seed| {
+        let mut world = hasty(seed, 20);
+        let mut images = [(); 3].map(|()| vec![SimDisk::new(seed)]);
+        for _ in 0..5 {
+            let (third, forgetful, is_return) =
+                (world.rng.u64(1..=3), world.rng.u64(1..=3), world.rng.bool());
+            let images = &mut images[forgetful as usize - 1];
+            images.push(world.machine(forgetful).disk.image());
+            // A follower that lags makes the changes last longer.
+            let (slow, delay_us) = (world.rng.u64(1..=3), [0, 10_000, 60_000][world.rng.usize(..3)]);
+            world.machine(slow).delay_us = delay_us;
+            approach_a_change(&mut world, third, is_return);
+            images.push(world.machine(forgetful).disk.image());
+            for _ in 0..world.rng.usize(1..8) {
+                disturb(&mut world, forgetful, images);
+            }
+            heal(&mut world);
+        }
+    });
+}
+
+/// And lets a change that was proposed just before run its course.
+fn heal(world: &mut World) {
+    world.heal();
+    world.run_ms(200);
+    world.heal();
+}
+
+#[test]
+fn no_mix_of_faults_loses_a_confirmed_record_where_copies_are_voted_out_in_half_a_second() {
+    each_seed(40, |seed| {
+        random::run(hasty(seed, 12), seed % 16 == 0);
+        random::stop_and_roll_back(hasty(seed, 12));
+        random::replace_volumes(hasty(seed, 12), seed);
+    });
+}
+
+#[test]
+fn a_copy_that_is_resumed_from_either_side_of_either_change_loses_nothing() {
+    each_seed(81, |seed| {
+        let (third, resumed, stage) = (seed % 3 + 1, seed / 3 % 3 + 1, seed / 9 % 3);
+        let make = || {
+            let mut world = hasty(seed, 20);
+            approach_a_change(&mut world, third, stage == 2);
+            world.run_ms(if stage == 1 { 1500 } else { 0 });
+            world
+        };
+        let mut world = make();
+        if stage == 1 && world.rng.bool() {
+            world.heal();
+        }
+        let longest = [30, 300, 3000][world.rng.usize(..3)];
+        let ms = world.rng.u64(..longest);
+        world.run_ms(ms);
+        world.resume(resumed, make());
+        // Three voters need the second to stay up, since the third has been out of touch ever since the snapshot.
+        if stage > 0 && world.rng.bool() {
+            let partner = (1..=3).find(|&copy| copy != resumed && copy != third).unwrap();
+            world.power_off(partner);
+            world.start(partner);
+        }
+        world.run_ms(1000);
+        heal(&mut world);
+        for copy in 1..=3 {
+            world.power_off(copy);
+            world.heal();
+        }
+    });
+}
+
+#[test]
+fn a_copy_that_returns_just_too_late_does_not_help_to_vote_itself_out() {
+    for ms in (900..1800).step_by(50) {
+        let mut world = hasty(ms, 20);
+        let (leader, [partner, third]) = (world.leader(), world.followers());
+        world.isolate(third);
+        world.run_ms(ms);
+        world.machine(partner).disk_hangs = true;
+        world.run_ms(100);
+        let voters = world.voters(leader);
+        world.run_ms(400);
+        world.cuts.clear();
+        world.run_ms(2000);
+        assert!(world.voters(third).len() >= voters.len(), "after {ms} ms");
+        world.heal();
+    }
+}
+
+#[test]
+fn a_leader_that_loses_its_disk_while_it_takes_the_third_copy_back_is_refilled() {
+    for ms in (0..400).step_by(20) {
+        let (mut world, [leader, partner, third]) = with_one_voted_out(ms);
+        world.machine(partner).delay_us = 60_000;
+        world.start(third);
+        world.run_until("it had rejoined", |world| world.status(leader).copies[third as usize - 1].sound);
+        world.run_ms(ms);
+        world.isolate(leader);
+        world.swap_disk(leader, SimDisk::new(1));
+        world.run_ms(200);
+        world.heal();
+    }
+}
