@@ -9,7 +9,7 @@ use vatkeep_abi::Effect::DidNotRun;
 use crate::{
     Promise::Money,
     Verdict,
-    record::{Answer, Ask, Balance, Entry, Form, Leg, Record, Request, Status, Try},
+    record::{Answer, Ask, Balance, Entry, FaultKind, Form, Leg, Record, Request, Status, Try},
 };
 
 /// How far a status says that a settlement has come.
@@ -56,6 +56,8 @@ fn heard_ms(record: &Record, life: usize, ledger: usize, done_ms: u64) -> u64 {
 /// One ledger's statement, and what clients knew of it when.
 struct Ledger<'a> {
     lines: &'a [Entry],
+    /// For each line, the sum of its account's lines up to it.
+    sums: Vec<i64>,
     /// For each line, when it or a later one was known to be there.
     known_ms: Vec<u64>,
     /// For each line, when it and every earlier one had been asked for.
@@ -93,7 +95,11 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     }
     let kept =
         BTreeMap::from_iter(record.lives.iter().flat_map(|life| &life.settlements).map(|it| (&it.id, it)));
-    ledgers.iter().for_each(|ledger| ledger.judge_lines(verdict));
+    for (kernel, ledger) in ledgers.iter().enumerate() {
+        let mut faults = record.faults.iter().filter(|it| it.kernel == kernel);
+        let has_recovered = faults.any(|it| matches!(it.kind, FaultKind::Move | FaultKind::Restore));
+        ledger.judge_lines(has_recovered, verdict);
+    }
     for request in settlements.values() {
         let Ask::Settle { id, legs, timeout_ms, .. } = &request.ask else { continue };
         for glance in &request.glances {
@@ -164,7 +170,13 @@ impl<'a> Ledger<'a> {
         let (mut asked_ms, mut known_ms): (Vec<_>, Vec<_>) = lines.iter().map(times).unzip();
         (1..lines.len()).for_each(|next| asked_ms[next] = asked_ms[next].max(asked_ms[next - 1]));
         (1..lines.len()).rev().for_each(|next| known_ms[next - 1] = known_ms[next].min(known_ms[next - 1]));
-        Self { lines, known_ms, asked_ms, holds: BTreeMap::new() }
+        let mut balances = BTreeMap::<_, i64>::new();
+        let add = |line: &Entry| {
+            let balance = balances.entry(line.account).or_default();
+            *balance += line.amount;
+            *balance
+        };
+        Self { lines, sums: lines.iter().map(add).collect(), known_ms, asked_ms, holds: BTreeMap::new() }
     }
 
     /// How many lines the statement can have had at some time in the span.
@@ -176,15 +188,9 @@ impl<'a> Ledger<'a> {
     /// Every balance that the account can have had in the span.
     fn balances(&self, account: u64, span: &RangeInclusive<u64>) -> Vec<i64> {
         let (least, most) = self.lengths(span).into_inner();
-        let is_its = |line: &&Entry| line.account == account;
-        let later = self.lines.iter().take(most).skip(least).filter(is_its);
-        self.lines[..least]
-            .iter()
-            .rfind(is_its)
-            .into_iter()
-            .chain(later)
-            .filter_map(|line| line.balance)
-            .collect()
+        let is_its = |place: &usize| self.lines[*place].account == account;
+        let later = (least..most).filter(is_its);
+        (0..least).rfind(is_its).into_iter().chain(later).map(|place| self.sums[place]).collect()
     }
 
     /// The most that the account can have had held, and incoming, in the span.
@@ -194,12 +200,11 @@ impl<'a> Ledger<'a> {
         open.fold((0, 0), |(held, incoming), &(amount, _)| (held - amount.min(0), incoming + amount.max(0)))
     }
 
-    fn judge_lines(&self, verdict: &mut Verdict) {
-        let mut balances = BTreeMap::<_, i64>::new();
+    /// A line that a recovery wrote states no balance.
+    fn judge_lines(&self, has_recovered: bool, verdict: &mut Verdict) {
         for (place, line) in self.lines.iter().enumerate() {
-            let (balance, example) = (balances.entry(line.account).or_default(), || format!("{line:?}"));
-            *balance += line.amount;
-            let adds_up = line.balance == Some(*balance) && *balance >= 0;
+            let (sum, example) = (self.sums[place], || format!("{line:?}"));
+            let adds_up = line.balance.map_or(has_recovered, |balance| balance == sum) && sum >= 0;
             verdict.require(Money, "each line has its balance, and none is overdrawn", adds_up, example);
             let is_in_turn = self.asked_ms[place] <= self.known_ms[place];
             verdict.require(Money, "lines are in the order of real time", is_in_turn, example);
