@@ -59,6 +59,13 @@ That is [the known limit of three voters](bugs/copy-resumed-from-a-snapshot.md),
 | Real processes beside 0.7, by a script that is not kept | It returns and is taken back; it wakes as a deposed leader; it leads the two and takes the third back; none is voted out beside it. The simulators cannot run 0.7. |
 | `two-sites` at 300 settlements a second, and not its 24,000, once each | Before: 22% refused, and no commit for 34 s after a restart. After: none refused, and commits 0.66 and 0.56 s after the restarts. Every invariant held in both. |
 
-Tests fail if a restarted voter trusts only its own log or only the other's, if a learner's pledge counts, if nothing is lent, or if the third copy is sent its demotion. None fails if the repeat is not required: that rests on the argument above.
+Tests fail if a restarted voter trusts only its own log or only the other's, if the repeat is not required, if a learner's pledge counts, if nothing is lent, or if the third copy is sent its demotion.
 
 The simulator's new fault at first also struck the copy that was voted out. One seed so emptied two disks within 250 ms, while that copy was being taken back, and the kernel waited, as it must beside two empty stores. The fault now strikes only a voter.
+
+## What an independent test found
+
+- **The resumed copy's losses do not need the vote.** With the second copy also crashed beside early snapshots, 8 of 639 seeds lost a record or stopped. Four of them fail at the same timing with no vote,
+  and the other four at nearby timings. None loses a record while the third copy stays away. That limit of three voters is wider than was written: the copy that holds the record need only have restarted.
+- **One loss is new, and takes two disks.** If both voters' disks go back to a time when the third was voted out, or one does and the other is emptied, they wait only 3 s for it. If it is later than that,
+  what was confirmed since is lost (30 of 30 seeds each, and none with no vote). Three voters waited for it. The two cannot tell this from a power cut beside a dead third, in which they are meant to go on.

@@ -121,3 +121,23 @@ fn a_copy_that_lags_but_was_in_touch_tells_a_resumed_one_before_the_two_can_serv
         world.heal();
     });
 }
+
+/// No copy is away for long enough to be voted out, and all three answer at the end.
+#[test]
+#[should_panic(expected = "a stale or forgetful leader answered")]
+fn known_issue_a_resumed_copy_helps_to_lose_a_record_if_the_one_that_holds_it_has_only_restarted() {
+    let make = || {
+        let mut world = World::with_seed(0);
+        world.isolate(world.followers()[0]);
+        world.run_ms(1000);
+        world
+    };
+    let mut world = make();
+    let (leader, [_, resumed]) = (world.leader(), world.followers());
+    world.run_ms(20);
+    world.resume(resumed, make());
+    world.power_off(leader);
+    world.start(leader);
+    world.run_ms(1000);
+    world.heal();
+}

@@ -329,3 +329,72 @@ fn a_leader_that_loses_its_disk_while_it_takes_the_third_copy_back_is_refilled()
         world.heal();
     }
 }
+
+#[test]
+fn a_restarted_voter_waits_for_the_third_until_the_repeat_of_the_change_is_committed() {
+    for seed in 0..4 {
+        let mut world = hasty(seed, 40);
+        let (leader, [partner, third]) = (world.leader(), world.followers());
+        world.power_off(third);
+        await_voters(&mut world, 2);
+        world.swap_disk(partner, SimDisk::new(seed));
+        world.run_ms(20);
+        world.start(partner);
+        world.run_ms(5000);
+        assert_eq!((world.voters(leader).len(), world.status(partner).waiting_for), (2, vec![third]));
+        world.heal();
+    }
+}
+
+/// The third copy is away for a while, and returns. Then all lose power, and the other two disks go back to that while.
+fn with_two_disks_back(seed: u64, absent_ticks: u64) -> (World, [u64; 2]) {
+    let mut world = World::empty(seed, &[1, 2, 3]);
+    (world.absent_ticks, world.kept_log_bytes) = (absent_ticks, 1 << 20);
+    let mut world = world.founded();
+    let (leader, [partner, third]) = (world.leader(), world.followers());
+    // Or its checkpoint would show how much was committed.
+    world.machine(third).checkpoints_hang = true;
+    world.writing = false;
+    world.power_off(third);
+    world.run_ms(4000);
+    let images = [leader, partner].map(|copy| (copy, world.machine(copy).disk.image()));
+    world.writing = true;
+    world.heal();
+    world.run_ms(100);
+    world.writing = false;
+    world.run_ms(200);
+    world.power_off(third);
+    images.into_iter().for_each(|(copy, image)| world.swap_disk(copy, image));
+    world.run_ms(200);
+    (world.writing, world.machine(third).checkpoints_hang) = (true, false);
+    (world, [leader, partner])
+}
+
+#[test]
+fn two_disks_from_the_time_of_two_voters_lose_nothing_if_the_third_copy_starts_with_them() {
+    each_seed(20, |seed| {
+        let (mut world, [leader, partner]) = with_two_disks_back(seed, 40);
+        world.machine(6 - leader - partner).delay_us = seed % 4 * 20_000;
+        (1..=3).for_each(|copy| world.start(copy));
+        world.run_ms(2000);
+        world.heal();
+    });
+}
+
+fn start_two_old_disks_before_the_third(absent_ticks: u64) {
+    let (mut world, old) = with_two_disks_back(1, absent_ticks);
+    old.into_iter().for_each(|copy| world.start(copy));
+    world.run_ms(5000);
+    world.heal();
+}
+
+#[test]
+fn two_disks_from_a_time_of_three_voters_wait_for_the_third_copy() {
+    start_two_old_disks_before_the_third(1200);
+}
+
+#[test]
+#[should_panic(expected = "a stale or forgetful leader answered")]
+fn known_issue_two_disks_from_the_time_of_two_voters_lose_a_record_if_the_third_copy_starts_late() {
+    start_two_old_disks_before_the_third(40);
+}
