@@ -28,6 +28,12 @@ fn other_legs(status: &Status) -> Error {
         .with_data(status)
 }
 
+fn unknown_ledger(status: &Status, why: &str) -> Error {
+    let id = &status.id;
+    Error::new(format!("the ID `{id}` is used, and the escrow cannot tell whether for these legs: {why}"))
+        .with_data(status)
+}
+
 fn another_when(status: &Status) -> Error {
     Error::new(format!("the ID `{}` was used with another `when`", status.id)).with_data(status)
 }
@@ -50,7 +56,13 @@ impl Known {
 }
 
 impl Escrow {
-    pub(super) fn recognise(&self, this: Ref<Self>, settlement: &Settlement, found: Found) -> Result<Known> {
+    pub(super) fn recognise(
+        &self,
+        this: Ref<Self>,
+        settlement: &Settlement,
+        found: Found,
+        is_operator: bool,
+    ) -> Result<Known> {
         let id = &settlement.id;
         let record = match found {
             Found::Kept(kept) => kept,
@@ -66,10 +78,13 @@ impl Escrow {
         // Version 0.3 kept no note of the `when`.
         let same_when = record.submitted.is_none() || record.when == settlement.when.map(fingerprint);
         let has_unknown_when = !same_when && record.when.is_some() && settlement.when.is_some();
-        let status = record.status;
         if !same_legs && inquiry.is_none() {
-            return Err(other_legs(&status));
+            return Err(match self.why_unknown(this, &record, &settlement.legs, is_operator) {
+                Some(why) => unknown_ledger(&record.status, &why),
+                None => other_legs(&record.status),
+            });
         }
+        let status = record.status;
         if !same_when && (!has_unknown_when || self.has_open_when(record.number)) {
             return Err(another_when(&status));
         }

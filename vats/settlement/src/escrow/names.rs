@@ -64,6 +64,23 @@ impl Escrow {
             .map_or_else(|| Label::Direct(leg.ledger.fingerprint()), Label::Connected)
     }
 
+    /// What a new ID would be told of the first leg that may mean any ledger, as a mandate that a restore has lost does.
+    pub(super) fn why_unknown(
+        &self,
+        this: Ref<Self>,
+        record: &Kept,
+        given: &[Leg],
+        is_operator: bool,
+    ) -> Option<String> {
+        let is_unknown = |leg: &Leg| {
+            let label = self.named(self.label(this, leg));
+            matches!(label, Label::Direct(_)) && record.legs.iter().all(|kept| kept.ledger != label)
+        };
+        let place = given.iter().position(is_unknown)?;
+        let error = self.ledger_of(this, &given[place], is_operator).err()?;
+        Some(format!("leg {place}: {error}"))
+    }
+
     pub(super) fn only_payer(&self, this: Ref<Self>, legs: &[Leg]) -> Result<Side> {
         let debits = legs.iter().filter(|leg| leg.amount < 0);
         let mut payers = debits.map(|leg| (self.named(self.label(this, leg)), leg.account));

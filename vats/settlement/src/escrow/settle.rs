@@ -99,7 +99,9 @@ impl Escrow {
             if !is_operator && self.may_have_had_outcome(&settlement.id, payer.as_ref()) {
                 return Err(Cause::UnderWay.refusal(UNCONFIRMED));
             }
-            return self.recognise(this, settlement, found).map(|known| Next::Known(known.into()));
+            return self
+                .recognise(this, settlement, found, is_operator)
+                .map(|known| Next::Known(known.into()));
         }
         settlement.check()?;
         // An ID that is its payer's own is judged by that ledger, which may know that it is unused.
