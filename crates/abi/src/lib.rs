@@ -245,3 +245,12 @@ pub trait Vm {
 
 /// The grant whose object is woken after a restore. No call reaches it.
 pub const RESTORE_GRANT: &str = "\0restore";
+
+/// An object's *deed* is what its vat needs to make it again: the body of this entry in its map of this number. It has no
+/// references. When a URL of the object is pinned, the kernel keeps the deed outside its store.
+pub const DEED_MAP: u32 = u32::MAX;
+pub const DEED_KEY: &[u8] = b"\xffvatkeep deed";
+/// The grant whose object gets [`REVIVE_METHOD`], with a deed's body as its one argument, for each pinned URL that a restore has
+/// lost. It answers with the object, or with null if that was revoked. Only the kernel's call has no [`Host::caller`].
+pub const REVIVE_GRANT: &str = "\0revive";
+pub const REVIVE_METHOD: &str = "revive";
