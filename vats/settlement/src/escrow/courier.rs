@@ -7,6 +7,7 @@ use super::{
     files::Step,
     flight::Flight,
     links::LONGEST_PAUSE_MS,
+    migrate::left_inside,
     recovery::{self, Session, Vigil},
     witnesses::Search,
 };
@@ -53,15 +54,15 @@ pub(super) enum Task {
     /// After a pause, asks this part's ledger again to confirm a deal's hold. The last is the history.
     #[serde(rename = "AskAgain")]
     AskAgain(u64, usize, u64),
-    /// Seeks the last outcome that version 0.6 reached within this kernel, back from this one.
+    /// Version 0.7 began it, and `LogInside` has taken its place.
     #[serde(rename = "SeekInside")]
     SeekInside(u64),
     /// Asks the directory at this address for a ledger that could be a witness.
     #[serde(rename = "Recruit")]
     Recruit(String, Resolver<()>),
-    /// As `SeekInside`, having logged so many.
+    /// Logs what version 0.6 ended within this kernel.
     #[serde(rename = "LogInside")]
-    LogInside(u64, u32),
+    LogInside(Option<left_inside::Walk>),
 }
 
 /// Only the kernel ever holds it.
@@ -135,10 +136,11 @@ impl Task {
                 }
             }
             Self::LogFunded(from) => return this.update(|escrow| escrow.log_funded_slice(from)),
-            Self::SeekInside(last) => return this.update(|escrow| escrow.seek_inside_slice(last, 0)),
-            Self::LogInside(last, logged) => {
-                return this.update(|escrow| escrow.seek_inside_slice(last, logged));
-            }
+            Self::SeekInside(_) => return,
+            Self::LogInside(walk) => match left_inside::log_inside(this, walk).await {
+                Some(task) => tail!(Escrow::run_errand(this, task)),
+                None => return,
+            },
             Self::Recruit(directory, done) => {
                 return super::recruiting::recruit(this, &directory, done).await;
             }

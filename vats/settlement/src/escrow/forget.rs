@@ -37,7 +37,7 @@ impl Escrow {
 
     /// Returns whether no more is due.
     fn forget_slice(&mut self) -> bool {
-        if !self.party().read(Party::is_whole) {
+        if !self.party().read(Party::is_whole) || self.is_logging_inside() {
             return true;
         }
         let (horizon, mut room) = (self.retention.horizon(&mut self.clocks), 4 * SLICE_ROWS);

@@ -201,15 +201,30 @@ fn a_deal_that_both_backups_have_waits_for_its_payers_upgrade() {
 
 const A_WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// Version 0.6 pays within one kernel, and then between two. At that `age` all is upgraded, and restored from before the first or the second.
-fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool, age: Duration) -> Enrolled<'_> {
+/// What version 0.6 has kept of a settlement.
+#[derive(Clone, Copy, PartialEq)]
+enum Left {
+    All,
+    Terms,
+    Nothing,
+}
+
+/// Version 0.6 pays within one kernel, and then between two. A week later all is upgraded, and restored from before the first or the second.
+fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool, left: Left) -> Enrolled<'_> {
     let market = beside_in_0_6(world);
     let older = back_up(world, &[market.hub]);
     assert_eq!(market.escrow.settle(market.inside("x", 10)).wait().unwrap().outcome, Outcome::Committed);
     world.run();
+    if left == Left::Nothing {
+        market.escrow.keep_for(0).wait().unwrap();
+    }
+    if left != Left::All {
+        let end = market.escrow.outcomes(None, None, None).wait().unwrap().next.unwrap();
+        while !market.escrow.prune(&end).wait().unwrap().done {}
+    }
     let newer = back_up(world, &[market.hub]);
     (0..600).for_each(|id| _ = market.settle(&id.to_string(), 1));
-    world.advance(age);
+    world.advance(A_WEEK);
     (0..3).for_each(|part| market.upgrade(part));
     world.advance(A_WHILE);
     for _ in 0..2 {
@@ -221,18 +236,45 @@ fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool, age: Duration) -
 }
 
 #[test]
-fn what_0_6_ended_within_one_kernel_in_its_last_days_outlasts_a_restore() {
+fn what_0_6_ended_within_one_kernel_outlasts_a_restore_however_old_it_is() {
+    for (lacks_it, left) in [(true, Left::All), (false, Left::All), (true, Left::Terms)] {
+        let world = sandboxed();
+        let market = restore_after_0_6_paid_inside(&world, lacks_it, left);
+        if left == Left::Terms {
+            market.escrow.open_without("directory").wait().unwrap();
+            world.advance(A_WHILE);
+        }
+        assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [390, 1600]));
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+fn many_settlements_that_0_6_ended_within_one_kernel_are_logged_though_they_are_pruned_meanwhile() {
     let world = sandboxed();
-    let market = restore_after_0_6_paid_inside(&world, true, A_WHILE);
-    assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [390, 1600]));
+    let market = beside_in_0_6(&world);
+    let backups = back_up(&world, &[market.hub]);
+    (0..350).for_each(|id| _ = market.escrow.settle(market.inside(&id.to_string(), 1)));
+    world.advance(A_WEEK);
+    world.cut(market.hub, market.home);
+    (0..3).for_each(|part| market.upgrade(part));
+    let end = market.escrow.outcomes(None, Some(1000), None).wait().unwrap().next.unwrap();
+    while !market.escrow.prune(&end).wait().unwrap().done {}
+    world.advance(A_WHILE);
+    world.heal();
+    world.advance(A_WHILE);
+    restore(&world, &backups);
+    (0..2).for_each(|part| market.upgrade(part));
+    world.advance(A_WHILE);
+    assert_eq!(market.balances(), [650, 1000]);
     market.assert_nothing_frozen();
 }
 
 #[test]
-fn a_backup_that_lacks_what_0_6_ended_within_one_kernel_opens_only_on_its_operators_word() {
+fn a_backup_that_lacks_what_0_6_ended_within_one_kernel_and_pruned_opens_only_on_its_operators_word() {
     for lacks_it in [false, true] {
         let world = sandboxed();
-        let market = restore_after_0_6_paid_inside(&world, lacks_it, A_WEEK);
+        let market = restore_after_0_6_paid_inside(&world, lacks_it, Left::Nothing);
         let closed = || market.alarms(market.hub).iter().filter(|it| it.0.starts_with("closed_")).count();
         assert_eq!(closed(), if lacks_it { 2 } else { 0 });
         if lacks_it {
@@ -247,9 +289,9 @@ fn a_backup_that_lacks_what_0_6_ended_within_one_kernel_opens_only_on_its_operat
 
 #[test]
 #[should_panic = "it is lost"]
-fn known_issue_a_backup_from_before_what_0_6_ended_within_one_kernel_long_before_its_upgrade_loses_it() {
+fn known_issue_a_backup_from_before_what_0_6_ended_within_one_kernel_and_pruned_loses_it() {
     let world = sandboxed();
-    let market = restore_after_0_6_paid_inside(&world, true, A_WEEK);
+    let market = restore_after_0_6_paid_inside(&world, true, Left::Nothing);
     market.escrow.open_without("directory").wait().unwrap();
     world.advance(A_WHILE);
     assert_eq!(market.outcome("x"), Some(Outcome::Committed), "it is lost");

@@ -1,19 +1,44 @@
 //! What version 0.6 ended within the escrow's kernel, and so gave no [witness](crate::escrow::witnessed).
 //!
-//! An upgrade puts the latest of those in the log. The log is never pruned, so it gets only what a backup that is young enough
-//! to recover may lack. It also names the last that it leaves out, and a store from before that waits for its operator.
+//! An upgrade puts all of that in the log, the latest first, and nothing is forgotten meanwhile. Each slice waits until the directory
+//! has the one before, so other acts are not held up. The log also names the last outcome that it may lack, and a store from before
+//! that waits for its operator.
+
+use vatkeep_sdk::prelude::*;
 
 use crate::{
     SLICE_ROWS,
     escrow::{Act, Courier, Escrow, Task, attempt::Try},
-    party::{Party, Role},
+    party::{Role, pause, recorded},
     resync::weight,
     wire::End,
 };
 
-const MOST_LOGGED: u32 = 100_000;
-/// The row of `has_witnesses` which says that an upgrade has begun this.
+/// The rows of `has_witnesses` which say that an upgrade has begun this, and that it is not done.
 pub(in crate::escrow) const SOUGHT: u8 = 1;
+const UNLOGGED: u8 = 2;
+
+/// How far the logging has come.
+#[record]
+#[derive(Clone, Copy)]
+pub(in crate::escrow) struct Walk {
+    /// The last outcome that had been pruned when it began. The terms of any such may be gone.
+    pruned: u64,
+    /// The latest outcome that is left to log, and then the last exported one that has been logged.
+    outcome: u64,
+    exported: Option<(Time, u64)>,
+}
+
+/// Logs one slice. Returns what is left to do.
+pub(in crate::escrow) async fn log_inside(this: Ref<Escrow>, walk: Option<Walk>) -> Option<Task> {
+    // A restored store may yet be told that the log has them all.
+    if !this.read(Escrow::is_sure) || recorded(this).await.is_err() || !this.read(Escrow::is_sure) {
+        pause(u32::BITS).await;
+        return Some(Task::LogInside(walk));
+    }
+    sleep(Duration::ZERO).await;
+    this.update(|escrow| escrow.log_inside_slice(walk))
+}
 
 impl Escrow {
     /// After an upgrade. Version 0.7 named the last such outcome, and logged none.
@@ -22,52 +47,56 @@ impl Escrow {
             return;
         }
         self.witnesses.upgrades.insert(&SOUGHT, &());
-        let (upgraded, horizon) =
-            (self.party().read(Party::upgraded), self.retention.horizon(&mut self.clocks));
-        if self.witnesses.last_of_0_6() > 0 && upgraded >= Some(horizon) {
-            Courier::spawn(self.this(), Task::LogInside(self.outcomes.feed.last(), 0));
+        if self.witnesses.last_of_0_6() > 0 && self.links.after(None).any(|(_, link)| !link.is_remote) {
+            self.witnesses.upgrades.insert(&UNLOGGED, &());
+            self.log_inside_slice(None).into_iter().for_each(|rest| Courier::spawn(self.this(), rest));
         }
     }
 
-    /// Goes back from the outcome `last`, having `logged` so many.
-    pub(in crate::escrow) fn seek_inside_slice(&mut self, mut last: u64, mut logged: u32) {
-        let (horizon, mut load) = (self.retention.horizon(&mut self.clocks), 0);
-        while last > self.outcomes.feed.pruned() {
-            if load >= SLICE_ROWS {
-                return Courier::spawn(self.this(), Task::LogInside(last, logged));
-            }
-            let row =
-                self.outcomes.rows.get(&last).filter(|(number, _)| *number <= self.witnesses.last_of_0_6());
-            let found = row.and_then(|(number, stamp)| Some((number, stamp.0, self.attempt(number)?)));
-            load += found.as_ref().map_or(1, |(_, _, it)| weight(it.leg_count as usize, it.row().len()));
-            if let Some((number, at, attempt)) = found.filter(|(_, _, it)| self.has_ended_inside(it)) {
-                // A restored store may lack later ones, so it must not say that the log has them all.
-                if at < horizon || logged == MOST_LOGGED || !self.is_sure() {
-                    return self.note_left_out(last, logged);
-                }
-                if logged == 0 {
-                    self.log(&Act::LastInside(last));
-                }
-                self.log(&Act::Facts(at, vec![(number, attempt.end(), attempt.for_log())]));
-                logged += 1;
-            }
-            last -= 1;
-        }
-        // An outcome that has been pruned may have been inside, if any ledger is here.
-        let has_ledger_here = self.links.after(None).any(|(_, link)| !link.is_remote);
-        self.note_left_out(if has_ledger_here { last } else { 0 }, logged);
+    pub(in crate::escrow) fn is_logging_inside(&self) -> bool {
+        self.witnesses.upgrades.contains(&UNLOGGED)
     }
 
-    fn has_ended_inside(&self, attempt: &Try) -> bool {
-        attempt.end() != Some(End::Dropped)
+    /// The log has them all, but for any up to this outcome.
+    pub(in crate::escrow) fn replay_inside_logged(&mut self, left_out: u64) {
+        self.witnesses.state.lacks_inside = self.outcomes.feed.last() < left_out;
+        self.witnesses.upgrades.remove(&UNLOGGED);
+    }
+
+    fn log_inside_slice(&mut self, walk: Option<Walk>) -> Option<Task> {
+        if !self.is_logging_inside() || !self.is_sure() {
+            return self.is_logging_inside().then_some(Task::LogInside(walk));
+        }
+        let mut walk = walk.unwrap_or_else(|| {
+            self.log(&Act::LastInside(self.outcomes.feed.last()));
+            Walk { pruned: self.outcomes.feed.pruned(), outcome: self.outcomes.feed.last(), exported: None }
+        });
+        let mut load = 0;
+        while load < SLICE_ROWS {
+            let (at, number) = if walk.outcome > self.outcomes.feed.pruned() {
+                let (number, stamp) = self.outcomes.rows.get(&walk.outcome).expect("it has not been pruned");
+                walk.outcome -= 1;
+                (stamp.0, number)
+            } else if let Some((key, ())) = self.outcomes.exported.iter_after(walk.exported.as_ref()).next() {
+                *walk.exported.insert(key)
+            } else {
+                self.log(&Act::InsideLogged(walk.pruned));
+                self.witnesses.upgrades.remove(&UNLOGGED);
+                return None;
+            };
+            let found = (number <= self.witnesses.last_of_0_6()).then(|| self.attempt(number)).flatten();
+            load += found.as_ref().map_or(1, |it| weight(it.leg_count as usize, it.row().len()));
+            found.inspect(|attempt| self.log_if_ended_inside(number, attempt, at));
+        }
+        Some(Task::LogInside(Some(walk)))
+    }
+
+    pub(super) fn log_if_ended_inside(&self, number: u64, attempt: &Try, at: Time) {
+        if matches!(attempt.end(), Some(End::Committed | End::Refunded))
+            && attempt.witnessed.is_none()
             && self.located(attempt.terms.clone()).parts.iter().all(|it| it.is_beside)
-    }
-
-    fn note_left_out(&self, last: u64, logged: u32) {
-        if logged > 0 && self.is_sure() {
-            self.log(&Act::InsideLogged(last));
-        } else if last > 0 {
-            self.log(&Act::LastInside(last));
+        {
+            self.log(&Act::Facts(at, vec![(number, attempt.end(), attempt.for_log())]));
         }
     }
 }

@@ -6,7 +6,7 @@ use vatkeep_settlement_core::escrow::Duties;
 
 use crate::{
     escrow::{
-        Act, Courier, Escrow, Task,
+        Act, Courier, Escrow, Outcome, Task,
         attempt::{Life, Try},
         gather::Load,
     },
@@ -54,6 +54,10 @@ impl Escrow {
                     false => Courier::spawn(self.this(), Task::SayFunded(it.number, 0)),
                 }
             }
+        }
+        // These have no outcome yet, by which they could be found.
+        for it in load.round.iter().filter(|it| self.is_sure() && it.attempt.outcome() == Outcome::Pending) {
+            self.log_if_ended_inside(it.number, &it.attempt, now());
         }
         rest.into_iter().for_each(|from| Courier::spawn(self.this(), Task::LogFunded(from)));
     }

@@ -267,9 +267,7 @@ impl Role for Escrow {
             Act::LastInside(outcome) => {
                 self.witnesses.state.lacks_inside |= self.outcomes.feed.last() < outcome
             }
-            Act::InsideLogged(left_out) => {
-                self.witnesses.state.lacks_inside = self.outcomes.feed.last() < left_out
-            }
+            Act::InsideLogged(left_out) => self.replay_inside_logged(left_out),
             Act::JointLoss(ledger, stands) => self.recovery.set_joint_loss(&ledger, stands),
             Act::Facts(at, facts) => return Ok(facts.iter().map(|it| self.replay_fact(at, it)).sum()),
             Act::SkippedAt(at) => self.party().update(|party| party.note_skipped(at)),
