@@ -51,6 +51,7 @@ impl Bank {
         for account in &accounts {
             // The one that it replaces ends when it is woken.
             self.nudge(*account);
+            self.offered(*account).inspect(|(kept, _)| self.turn_back(kept));
             self.offers.remove(account);
             self.begin_errand(this, Task::Serve(Service::of(*account)));
         }

@@ -7,6 +7,7 @@ use super::{
     orders::{self, other_terms, outwait, paid_and_pruned, paid_before, refunded_before, send},
     requests, returns,
     sendings::{IdState, await_id, prospect},
+    turns,
 };
 use crate::{
     MAX_ID_BYTES, Refusal, check_text,
@@ -133,6 +134,7 @@ pub(super) async fn receive(
     let error = match answer {
         Ok(paid @ Payment { outcome: Outcome::Committed, .. }) => return Ok(paid),
         Ok(payment) => {
+            turns::secure(this, key).await?;
             log::recorded(this, &[log::of_order(key)]).await?;
             // If it was paid meanwhile, the directory may never get it, and a restore would then give no notice.
             let paid = Payment { outcome: Outcome::Committed, ..payment.clone() };

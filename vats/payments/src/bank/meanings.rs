@@ -1,6 +1,6 @@
 //! A paid row stands for a payroll's payee only while its ledger's name means the ledger that it paid.
 //!
-//! An escrow never gives a name to another ledger, so only a bank that has changed hubs needs to ask.
+//! A bank cannot always tell that its hub is another, so it asks each time that it answers from its own records.
 
 use std::collections::BTreeSet;
 
@@ -17,21 +17,14 @@ use crate::{
     refusal, under_way,
 };
 
-/// A hub, its name for a ledger, and that ledger's address.
-pub(super) type Meaning = (String, String, String);
+/// A name for a ledger, and that ledger's address.
+type Meaning = (String, String);
 
 pub(super) const MOVED: &str = "the hub does not know that name, or has given it to another ledger";
 
-impl Bank {
-    /// Version 0.7 kept no other trace of a former hub than its survey.
-    fn has_changed_hubs(&self) -> bool {
-        self.has_left_a_hub || self.surveys.iter().any(|(hub, _)| Some(&hub) != self.hub.as_ref())
-    }
-}
-
 /// Passes on a row's answer, unless that is a payment which may have gone to another ledger of that name.
 pub(super) async fn vouch_for(bank: Ref<Bank>, row: Payment) -> Result<Payment> {
-    if row.outcome == Outcome::Committed && bank.read(Bank::has_changed_hubs) {
+    if row.outcome == Outcome::Committed {
         catch_up(bank).await?;
         if !bank.read(|bank| bank.paid_rows.contains(&row.key())) {
             return Err(under_way(&row.id));
@@ -43,15 +36,11 @@ pub(super) async fn vouch_for(bank: Ref<Bank>, row: Payment) -> Result<Payment> 
 
 /// Says of each paid row whether its payee is the one that its ledger's name means now.
 pub(super) async fn check_paid(bank: Ref<Bank>, rows: &[&Payment]) -> Result<Vec<Result<()>>> {
-    if !bank.read(Bank::has_changed_hubs) {
-        return Ok(vec![Ok(()); rows.len()]);
-    }
-    let hub = &bank.read(|bank| bank.hub.clone()).ok_or(NO_HUB)?;
     let located = bank.update(|bank| Vec::from_iter(rows.iter().map(|row| bank.locate_paid(row))));
     let addresses = located.concat();
     join_all(&addresses).await;
     let meanings_of = |(row, located): (&&Payment, &Vec<Promise<String>>)| {
-        let meaning = |address: String| (hub.clone(), row.payee.ledger.clone(), address);
+        let meaning = |address: String| (row.payee.ledger.clone(), address);
         addresses_of(&row.payee, located).map(|all| Vec::from_iter(all.into_iter().map(meaning)))
     };
     let meanings = Vec::from_iter(rows.iter().zip(&located).map(meanings_of));
@@ -65,9 +54,6 @@ pub(super) async fn check_paid(bank: Ref<Bank>, rows: &[&Payment]) -> Result<Vec
 
 /// Each address that a paid row's ledger may have. The promises must have settled.
 pub(super) fn addresses_of(payee: &Side, located: &[Promise<String>]) -> Result<Vec<String>> {
-    if located.is_empty() {
-        return Err(refusal("no_bank", may_be_paid(payee, "its line is pruned")));
-    }
     let explain = |error: Error| match is_lasting(&error) {
         true => refusal("no_bank", may_be_paid(payee, error.message())),
         false => for_now("unavailable", may_be_paid(payee, error.message())),
@@ -77,22 +63,17 @@ pub(super) fn addresses_of(payee: &Side, located: &[Promise<String>]) -> Result<
 
 /// Those whose name the hub has given to another ledger. A name that it lacks means no other.
 async fn find_moved(bank: Ref<Bank>, meanings: BTreeSet<&Meaning>) -> Result<Vec<Meaning>> {
-    let is_new = |it: &&Meaning| !bank.read(|bank| bank.confirmed_names.contains(*it));
-    let meanings = Vec::from_iter(meanings.into_iter().filter(is_new));
-    let ask = |(hub, name, address): &&Meaning| {
+    let hub = bank.read(|bank| bank.hub.clone());
+    let ask = |(name, address): &&Meaning| {
         let side = Side { ledger: name.clone(), account: 0 };
-        let switch = granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE);
-        switch.names_of(side, vec![(name.clone(), Some(address.clone()))])
+        let switch = granted::<Switch>(hub.as_ref().ok_or(NO_HUB)?, hub::GRANT).with_expiry(PATIENCE);
+        Ok(switch.names_of(side, vec![(name.clone(), Some(address.clone()))]))
     };
-    let questions = Vec::from_iter(meanings.iter().map(ask));
+    let questions = meanings.iter().map(ask).collect::<Result<Vec<_>>>()?;
     let mut moved = Vec::new();
     for (meaning, question) in meanings.into_iter().zip(questions) {
-        let [names, others] = answer(THE_HUB, RELAYED, question).await?;
-        if !others.is_empty() {
-            moved.push(meaning.clone());
-        } else if !names.is_empty() {
-            bank.update(|bank| bank.confirmed_names.insert(meaning, &()));
-        }
+        let [_, others] = answer(THE_HUB, RELAYED, question).await?;
+        moved.extend((!others.is_empty()).then(|| meaning.clone()));
     }
     Ok(moved)
 }

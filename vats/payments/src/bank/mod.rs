@@ -18,6 +18,7 @@ mod review;
 mod sendings;
 mod service;
 mod survey;
+mod turns;
 mod waits;
 
 use aliases::Holder;
@@ -147,11 +148,12 @@ pub struct Bank {
     /// The long ones of each order.
     #[map(name = "waits")]
     waits: Map<OrderKey, Vec<waits::Wait>>,
-    /// These two are kept for ever. The escrow that paid each payroll's row, from version 0.8 on.
+    /// The IDs of the queued orders whose offers the ledger [may take](turns).
+    #[map(name = "left")]
+    left: Map<Turn, String>,
+    /// It is kept for ever. The escrow that paid each payroll's row, from version 0.8 on.
     #[map(name = "row_escrows")]
     row_escrows: Map<OrderKey, String>,
-    #[map(name = "confirmed_names")]
-    confirmed_names: Map<meanings::Meaning, ()>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -168,8 +170,6 @@ pub struct Bank {
     spelt: Option<String>,
     #[serde(default, rename = "backlog")]
     backlog: backlog::Backlog,
-    #[serde(default, rename = "has_left_a_hub")]
-    has_left_a_hub: bool,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -204,10 +204,7 @@ impl Companion for Bank {
 
     fn take_note(&mut self, this: Ref<Self>, note: Note) {
         match note {
-            Note::Join(hub) => {
-                self.has_left_a_hub |= self.hub.as_ref().is_some_and(|former| *former != hub);
-                self.hub = Some(hub);
-            }
+            Note::Join(hub) => self.hub = Some(hub),
             Note::Aliases(changes) => {
                 changes.iter().for_each(|(alias, holder)| self.set_alias(alias, holder.as_ref()))
             }
@@ -334,8 +331,7 @@ impl Vat for Bank {
             passed_on: Map::new(),
             waits: Map::new(),
             row_escrows: Map::new(),
-            confirmed_names: Map::new(),
-            has_left_a_hub: false,
+            left: Map::new(),
             newcomers: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
@@ -346,6 +342,7 @@ impl Vat for Bank {
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
         this.update(|bank| (bank.reviving, bank.spelt) = (Some((None, None)), Some(String::new())));
         this.read(|bank| bank.history).update(History::note_upgrade);
+        this.read(|bank| bank.is_ready().then(|| bank.place.party.call::<()>("resume_offers", ())));
         this.wake_at_group_end();
         args.finish()
     }
@@ -397,13 +394,12 @@ impl Bank {
 
     /// Answers with the outcome, or once the directory has an order for the queue. It may be repeated.
     pub async fn pay(this: Ref<Self>, order: Order) -> Result<Payment> {
-        let is_row = payrolls::is_row(&order);
-        let take = async |arrival| match is_row {
-            true => payrolls::pay_plainly(this, &order, arrival).await,
-            false => intake::pay(this, &order, arrival).await,
-        };
-        let payment = intake::receive(this, &order, take).await?;
-        if is_row { meanings::vouch_for(this, payment).await } else { Ok(payment) }
+        match payrolls::is_row(&order) {
+            true => payrolls::receive(this, &order, None).await,
+            false => {
+                intake::receive(this, &order, async |arrival| intake::pay(this, &order, arrival).await).await
+            }
+        }
     }
 
     /// As `pay`, for a row of a payroll. If that has paid the payee before, on any terms, this gives that payment.
@@ -413,9 +409,7 @@ impl Bank {
         order: Order,
         others: Option<Vec<(u64, String)>>,
     ) -> Result<Payment> {
-        let others = &others.unwrap_or_default();
-        let take = async |arrival| payrolls::pay(this, &order, others, arrival).await;
-        meanings::vouch_for(this, intake::receive(this, &order, take).await?).await
+        payrolls::receive(this, &order, Some(&others.unwrap_or_default())).await
     }
 
     /// The accounts that have sent rows of a payroll.
@@ -610,6 +604,10 @@ impl Bank {
 
     fn author(&self) -> u64 {
         self.notices.read(Notices::history)
+    }
+
+    fn is_from_0_6(&self) -> bool {
+        self.notices.read(Notices::are_from_0_6)
     }
 
     fn next_serial(&mut self) -> u64 {

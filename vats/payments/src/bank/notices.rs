@@ -78,6 +78,10 @@ impl Notices {
         Self { identity: random(), ..Self::default() }
     }
 
+    pub(super) fn are_from_0_6(&self) -> bool {
+        self.identity == 0
+    }
+
     /// Stands for this vat in this history.
     pub(super) fn history(&self) -> u64 {
         self.identity ^ incarnation()

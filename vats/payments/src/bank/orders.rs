@@ -292,11 +292,17 @@ impl Bank {
 
 /// Returns only a final outcome. A lasting error means that the payment can no longer be made, unless it is sent again.
 pub(super) async fn send(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<Payment> {
+    send_and_ask(bank, kept, mode).await.map(|(payment, _)| payment)
+}
+
+/// Also says whether the outcome is the hub's own word, and so is true of its names for ledgers.
+pub(super) async fn send_and_ask(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<(Payment, bool)> {
     be_informed(bank).await?;
     let key = &kept.payment.key();
     let began = Moment::now();
     let answer = answer(THE_HUB, SETTLING, bank.update(|bank| bank.dispatch(kept, mode))?).await;
     waits::note(bank, key, THE_HUB, "settle it", ms_since(began));
+    let is_hubs_word = answer.is_ok();
     let status = match answer {
         Ok(status) => status,
         Err(error) => {
@@ -336,7 +342,7 @@ pub(super) async fn send(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<Pay
             }
         }
     };
-    Ok(bank.update(|bank| bank.end_order(kept, status.clone())))
+    Ok((bank.update(|bank| bank.end_order(kept, status.clone())), is_hubs_word))
 }
 
 pub(super) fn refund(code: &str) -> Status {

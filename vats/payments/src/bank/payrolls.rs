@@ -4,6 +4,8 @@
 //! a restore. That is kept for ever, as the ledger keeps those IDs. A row that has no line yet is a note, and leaves only
 //! once the directory has that.
 
+use std::cell::Cell;
+
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
@@ -12,7 +14,7 @@ use super::{
     intake::{self, Arrival, draft},
     log::{self, State},
     meanings::{MOVED, addresses_of, check_paid, vouch_for},
-    orders::{paid_before, refunded_before, send},
+    orders::{paid_before, refunded_before, send_and_ask},
     sendings::{IdState, id_state, prospect},
     survey::surveyed_hub,
     waits,
@@ -113,7 +115,7 @@ impl Bank {
         }
     }
 
-    /// Each address that the ledger of a paid row may have. There is none if only its name is left.
+    /// Each address that the ledger of a paid row may have.
     pub(super) fn locate_paid(&mut self, row: &Payment) -> Vec<Promise<String>> {
         let (name, ledger) = (payroll_of(&row.id).unwrap_or_default().to_owned(), &row.payee.ledger);
         if let Some(escrow) = self.row_escrows.get(&row.key()) {
@@ -124,8 +126,11 @@ impl Bank {
         let known = Vec::from_iter(known.take_while(|(it, _)| it.0 == name && it.1 == *ledger));
         // Version 0.6 did not keep a line's escrow, but the ledger may have it still.
         let is_unplaced = |line: &Line| known.is_empty() || self.history.read(|it| it.is_from_0_6(line));
-        if let Some(line) = lines.into_iter().find(is_unplaced) {
+        if let Some(line) = lines.iter().find(|it| is_unplaced(it)) {
             return vec![self.locate(ledger, None, line.number)];
+        }
+        if lines.is_empty() && (known.is_empty() || self.is_from_0_6()) {
+            return vec![self.locate(ledger, None, 0)];
         }
         let retry = |((_, _, escrow), address): ((String, String, String), Promise<String>)| match address
             .settled()
@@ -369,12 +374,28 @@ pub(super) async fn probe(bank: Ref<Bank>, key @ (account, id): &OrderKey) {
     }
 }
 
+/// Takes a row by `pay_row`, or with no `others` by `pay`.
+pub(super) async fn receive(bank: Ref<Bank>, order: &Order, others: Option<&[OrderKey]>) -> Result<Payment> {
+    let is_hubs_word = &Cell::new(false);
+    let take = async |arrival| match others {
+        Some(others) => pay(bank, order, others, arrival, is_hubs_word).await,
+        None => pay_plainly(bank, order, arrival, is_hubs_word).await,
+    };
+    let payment = intake::receive(bank, order, take).await?;
+    if is_hubs_word.get() { Ok(payment) } else { vouch_for(bank, payment).await }
+}
+
 /// For a row that comes by `pay`, as those of version 0.6's command do. That never answers with another payment.
-pub(super) async fn pay_plainly(bank: Ref<Bank>, order: &Order, arrival: Arrival) -> Result<Payment> {
+async fn pay_plainly(
+    bank: Ref<Bank>,
+    order: &Order,
+    arrival: Arrival,
+    is_hubs_word: &Cell<bool>,
+) -> Result<Payment> {
     let key = &order.key();
     be_informed(bank).await?;
     if !bank.read(|bank| bank.repeat_of(order).is_some() || bank.paid_row(key).is_some()) {
-        let payment = pay(bank, order, &[], arrival).await?;
+        let payment = pay(bank, order, &[], arrival, is_hubs_word).await?;
         if payment.key() != *key {
             let payment = vouch_for(bank, payment).await?;
             let is_paid = payment.outcome == Outcome::Committed;
@@ -390,11 +411,12 @@ pub(super) async fn pay_plainly(bank: Ref<Bank>, order: &Order, arrival: Arrival
     intake::pay(bank, order, arrival).await
 }
 
-pub(super) async fn pay(
+async fn pay(
     bank: Ref<Bank>,
     order: &Order,
     others: &[OrderKey],
     arrival: Arrival,
+    is_hubs_word: &Cell<bool>,
 ) -> Result<Payment> {
     ensure!(others.len() < MOST_PAYERS, "at most {MOST_PAYERS} accounts may pay one payroll");
     others.iter().try_for_each(|(_, id)| check_text("an ID", id, MAX_ID_BYTES))?;
@@ -444,11 +466,14 @@ pub(super) async fn pay(
         log::recorded(bank, &[subject]).await?;
         waits::note(bank, &holder.payment.key(), "the directory", "record it", ms_since(began));
     };
-    let (answer, key) = (send(bank, &holder, order.mode()).await, holder.payment.key());
+    let (answer, key) = (send_and_ask(bank, &holder, order.mode()).await, holder.payment.key());
     bank.read(|bank| {
         if answer.is_err() && history == incarnation() && bank.order(&key).is_none() {
             _ = write(bank.place.party, random(), &Note::State(bank.author(), State::NoRow(key.clone())));
         }
     });
-    answer
+    answer.map(|(payment, is_so)| {
+        is_hubs_word.set(is_so);
+        payment
+    })
 }

@@ -74,6 +74,8 @@ impl Bank {
         match kept.turn() {
             Some(turn) => {
                 self.queue.insert(&turn, id);
+                self.turn_back(&kept);
+                self.turn_back_those_behind(turn);
                 self.newcomers.insert(account, &self.newcomers.get(account).map_or(turn, |it| it.min(turn)));
             }
             None => {
@@ -92,7 +94,10 @@ impl Bank {
     pub(super) fn dequeue(&mut self, kept: &Kept) {
         self.deadlines.remove(&kept.due());
         match kept.turn() {
-            Some(turn) => _ = self.queue.remove(&turn),
+            Some(turn) => {
+                self.queue.remove(&turn);
+                self.forget_turn(turn, &kept.payment.id);
+            }
             None => _ = self.requested.remove(&kept.payment.key()),
         }
         self.nudge(kept.payment.account);
@@ -108,24 +113,15 @@ impl Bank {
         queue.filter_map(|(turn, id)| Some((turn, self.orders.get(&(turn.0, id))?)))
     }
 
-    /// An order that has left comes first, since nothing can pass it any more. A cursor has its serial number after a dot.
     pub(super) fn list_queue(
         &self,
         account: u64,
         after: Option<&str>,
         limit: Option<usize>,
     ) -> Result<Page<Payment, String>> {
-        let head =
-            self.offered(account).map(|(kept, _)| kept).filter(|it| after.is_none() && it.turn().is_some());
-        let (place, shown) = after.map_or(("0-0", ""), |it| it.split_once('.').unwrap_or((it, "")));
-        let shown = head.as_ref().map_or_else(|| shown.to_owned(), |it| it.serial.to_string());
-        let (rank, serial) = parse_cursor(place)?;
-        let rest = self.queue_after((account, rank, serial)).filter(|(turn, _)| turn.2.to_string() != shown);
-        let all = head.map(|kept| ((account, 0, 0), kept)).into_iter().chain(rest);
-        let all = all.filter(|(_, kept)| !self.is_paid_unseen(&kept.payment));
-        Ok(Page::of(
-            all.map(|((_, rank, serial), kept)| (format!("{rank}-{serial}.{shown}"), kept.payment)),
-            limit,
-        ))
+        let (rank, serial) = after.map_or(Ok((0, 0)), parse_cursor)?;
+        let all =
+            self.queue_after((account, rank, serial)).filter(|(_, it)| !self.is_paid_unseen(&it.payment));
+        Ok(Page::of(all.map(|((_, rank, serial), kept)| (format!("{rank}-{serial}"), kept.payment)), limit))
     }
 }

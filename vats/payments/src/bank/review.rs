@@ -34,6 +34,9 @@ pub(super) async fn go_on(bank: Ref<Bank>) -> Option<Reading> {
     let Ok(states) = join_all(&asked).await.into_iter().collect::<Result<Vec<_>>>() else {
         return Some(Reading::Unsure);
     };
+    if slice.len() < SLICE_ROWS && super::turns::resume(ledger).await.is_err() {
+        return Some(Reading::Unsure);
+    }
     bank.update(|bank| {
         for ((due, id), state) in slice.iter().zip(&states) {
             let key = (due.0, id.clone());

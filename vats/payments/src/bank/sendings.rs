@@ -133,8 +133,22 @@ async fn ask_keeper(bank: Ref<Bank>, account: u64, id: &str) -> Result<IdState> 
     let asked = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).split_off_id_state(account, id);
     match answer_if_served(THE_HUB, RELAYED, asked).await {
         Err(error) if is_lasting(&error) => Err(for_now("unavailable", error.message())),
+        Ok(None | Some(None)) if may_have_paid_unseen(bank).await? => Err(for_now(
+            "unavailable",
+            format_args!(
+                "neither the ledger nor the hub knows account {account}. Unless that is mistyped, version 0.6 may have paid \
+                 `{id}` from a split-off ledger: call `split` at this hub's escrow"
+            ),
+        )),
         answer => Ok(answer?.flatten().unwrap_or(IdState::Unused)),
     }
+}
+
+/// Version 0.6 paid from split-off accounts, and an escrow knows only its own splits.
+async fn may_have_paid_unseen(bank: Ref<Bank>) -> Result<bool> {
+    let (ledger, is_from_0_6) = bank.read(|bank| (bank.place.party, bank.is_from_0_6()));
+    let past = answer_if_served::<(bool, u32)>(THE_LEDGER, PATIENCE, ledger.call("past", ())).await?;
+    Ok(past.map_or(is_from_0_6, |(has_run_0_6, escrows)| (has_run_0_6 || is_from_0_6) && escrows > 1))
 }
 
 /// The same, but an ID that a sending may yet take counts as held.

@@ -82,11 +82,15 @@ impl Bank {
         Some(Work { bell: bell.0, has_rung, deadline, order, offer, is_overtaken })
     }
 
+    fn is_overtaken(&self, kept: &Kept) -> bool {
+        self.newcomers.get(&kept.payment.account).is_some_and(|it| Some(it) < kept.turn())
+    }
+
     /// Does nothing if another order may have come ahead of this one since it was found.
-    fn begin_offer(&mut self, errand: Ref<Errand>, kept: &Kept) {
+    fn begin_offer(&mut self, errand: Ref<Errand>, kept: &Kept, kept_back: i64) {
         let account = kept.payment.account;
-        let is_overtaken = self.newcomers.get(&account).is_some_and(|it| Some(it) < kept.turn());
-        if self.is_ready() && self.is_errand_of(account, errand) && !is_overtaken {
+        if self.is_ready() && self.is_errand_of(account, errand) && !self.is_overtaken(kept) {
+            self.give_turn(kept, kept_back);
             let offer = Offer { id: kept.payment.id.clone(), serial: kept.serial, end: errand.offer(kept) };
             self.offers.insert(&account, &offer);
         }
@@ -183,7 +187,7 @@ impl Service {
         let next = if is_over { Ok(Next::GoOn) } else { self.check_funds(bank, kept).await };
         if next == Ok(Next::GoOn) {
             self.short = None;
-            bank.update(|bank| bank.begin_offer(errand, kept));
+            bank.update(|bank| bank.begin_offer(errand, kept, self.kept_back));
         }
         next.unwrap_or(Next::Poll)
     }
@@ -210,7 +214,7 @@ impl Service {
         let key = &kept.payment.key();
         let end = timeout(SLOW, offer).await.ok().filter(|_| !bank.read(|bank| bank.awaits_answer(key)));
         if end.is_none() && !id_state(bank, key).await.is_ok_and(|it| it != IdState::Unused) {
-            // It has yet to reach the ledger, and stays at the head.
+            // It has yet to reach the ledger, so the hub is away for all.
             if offer.settled().is_some() {
                 sleep(SLOW).await;
             }
@@ -222,6 +226,7 @@ impl Service {
                 self.failures = 0;
                 Next::GoOn
             }
+            (Some(Err(_)), _) if bank.read(|bank| bank.is_overtaken(kept)) => Next::GoOn,
             (Some(Err(_)), None | Some("unavailable")) => Next::Poll,
             (_, Some("insufficient_funds" | "over_limit")) if now() < kept.due().1 => Next::Poll,
             (_, code) => self.pass(bank, kept, code.is_none_or(|it| it == LEDGER_UNAVAILABLE)).await,
@@ -229,6 +234,7 @@ impl Service {
         bank.update(|bank| {
             if bank.offered(self.account).is_some_and(|it| it.1 == offer) {
                 bank.offers.remove(&self.account);
+                bank.end_turn(kept);
             }
         });
         next

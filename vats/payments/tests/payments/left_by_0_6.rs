@@ -535,3 +535,57 @@ fn a_window_that_a_restore_of_0_6_misfiled_does_not_list_the_wrong_payments() {
         assert_eq!(hub.close_window(2).wait().unwrap().positions[1].net, 700);
     }
 }
+
+#[test]
+fn a_spare_hub_that_lacks_a_split_does_not_disown_what_0_6_paid_from_there() {
+    let world = sandboxed();
+    let mut old = Old::new(&world);
+    let (bank, [kernel]) = (old.scheme.banks[0], world.kernels());
+    let annex = open_ledger(&world, old.scheme.directory, kernel, "EUR");
+    annex.open_accounts(100, 1, OPENING, None).wait().unwrap();
+    let split = |escrow| {
+        connect(escrow, "annex", annex);
+        escrow.split("north", vec![(100, "annex".to_owned())]).wait().unwrap();
+    };
+    split(old.scheme.centre.escrow);
+    let (backups, rent) = (old.scheme.back_up(NORTH), Order { account: 100, ..order_to("x", "south", 1, 5) });
+    assert_eq!(fate(bank.pay(&rent).wait()), "committed");
+    old.scheme.restore(&backups);
+    old.upgrade();
+    // The only escrow that the ledger has had knows every split.
+    assert_eq!(fate(bank.pay(Order { account: 9, ..rent.clone() }).wait()), "error: no_account");
+    old.scheme.move_to_a_spare_hub();
+    assert_eq!([bank.pay(&rent), bank.cancel(100, "x")].map(|it| fate(it.wait())), ["later: unavailable"; 2]);
+    split(old.scheme.centre.escrow);
+    assert_eq!(fate(bank.pay(rent).wait()), "committed");
+    assert_eq!(annex.balance(100).wait().unwrap().balance, OPENING - 5);
+}
+
+#[test]
+fn a_name_that_passed_to_another_ledger_under_0_6_takes_no_paid_row_along() {
+    for is_pruned in [false, true] {
+        let world = sandboxed();
+        let old = Old::new(&world);
+        let (scheme, [kernel]) = (&old.scheme, world.kernels());
+        let (bank, row) = (scheme.banks[0], scheme.row_of_0_6(order_to("", "branch", 1, 300)));
+        connect(scheme.centre.escrow, "branch", scheme.ledgers[2]);
+        assert_eq!(fate(bank.pay(&row).wait()), "committed");
+        let escrow = world.deploy::<Escrow>(kernel, "escrow", modules("escrow")[0], ());
+        escrow.enrol(scheme.directory.address_of("directory"), None).wait().unwrap();
+        let hub = world.deploy::<Hub>(kernel, "hub", modules("hub")[0], (escrow.reference(),));
+        connect(escrow, "north", scheme.ledgers[0]);
+        connect(escrow, "branch", scheme.ledgers[1]);
+        hub.admit("north", bank.address().wait().unwrap()).wait().unwrap();
+        bank.join(kernel.address_of("hub")).wait().unwrap();
+        world.advance(A_WHILE);
+        old.upgrade();
+        ["escrow", "hub"].iter().for_each(|it| world.upgrade(kernel, it, modules(it)[1], ()).unwrap());
+        if is_pruned {
+            let neighbour = order_to("march/000000000000000c", "branch", 2, 5);
+            assert_eq!(fate(bank.pay_row(neighbour, None).wait()), "committed");
+            scheme.prune_bank(0);
+        }
+        assert_eq!(fate(bank.pay_row(&row, None).wait()), "error: no_bank");
+        assert_eq!(bank.paid_rows(1, vec![row.id]).wait().unwrap(), [None]);
+    }
+}

@@ -381,3 +381,20 @@ fn a_row_of_0_6_has_the_id_that_its_command_gave() {
         .map(|it| bank::row_id_of_0_6("03a4e1c8c76b7600/bank", "march", 1, &it.to));
     assert_eq!(ids, ["march/957be4cc1f1eb1a7", "march/e821c3e36c02f6d0"]);
 }
+
+#[test]
+fn a_new_hub_at_the_old_ones_address_takes_no_paid_row_along() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, Centre { kernel, escrow, .. }) = (scheme.banks[0], scheme.centre);
+    let row = order_to(BY_NUMBER, "branch", 1, 300);
+    connect(escrow, "branch", scheme.ledgers[2]);
+    (0..2).for_each(|_| assert_eq!(fate(bank.pay_row(&row, None).wait()), "committed"));
+    world.admin(kernel, vatkeep_testkit::admin::Command::Terminate { vat: "hub".into() }).unwrap();
+    let escrow = world.deploy::<Escrow>(kernel, "second", settlement::escrow::run, ());
+    let hub = world.deploy::<Hub>(kernel, "hub", hub::run, (escrow.reference(),));
+    connect(escrow, "branch", scheme.ledgers[1]);
+    hub.admit("north", bank.address().wait().unwrap()).wait().unwrap();
+    assert_eq!(fate(bank.pay_row(&row, None).wait()), "error: no_bank");
+    assert_eq!(bank.paid_rows(1, vec![row.id]).wait().unwrap(), [None]);
+}

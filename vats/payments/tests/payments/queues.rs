@@ -303,7 +303,7 @@ fn what_was_queued_while_the_hub_was_away_does_not_take_the_heads_funds() {
 }
 
 #[test]
-fn a_funded_payment_that_has_left_is_listed_first() {
+fn a_funded_payment_that_has_left_is_listed_and_paid_in_its_turn() {
     let world = World::new();
     let scheme = Scheme::new(&world);
     world.crash(scheme.centre.kernel);
@@ -312,9 +312,11 @@ fn a_funded_payment_that_has_left_is_listed_first() {
     scheme.queue_to("last", "south", 1, 0);
     scheme.queue_to("wages", "south", 1000, 255);
     for _ in 0..5 {
-        assert_eq!(scheme.listed_singly(), ["sweets", "wages", "last"]);
+        assert_eq!(scheme.listed_singly(), ["wages", "sweets", "last"]);
         world.advance(A_WHILE);
     }
+    world.restart(scheme.centre.kernel);
+    assert_eq!(scheme.fates(["wages", "sweets", "last"]), ["committed", "queued", "queued"]);
 }
 
 #[test]
@@ -441,4 +443,41 @@ fn a_short_payment_that_its_accounts_controls_decline_holds_up_no_other() {
         scheme.queue_to("late", "south", 5000, 0);
         assert_eq!(scheme.fates(["late"]), ["refunded frozen"]);
     }
+}
+
+#[test]
+fn an_offer_that_has_left_does_not_take_the_funds_of_a_later_and_higher_priority() {
+    for is_restored in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (hub, backups) = (scheme.centre.kernel, scheme.back_up(NORTH));
+        world.cut(hub, scheme.kernels[0]);
+        scheme.queue_to("sweets", "south", 1, 0);
+        world.advance(Duration::from_secs(1));
+        scheme.shift_by_another_escrow("unqueued", -OPENING);
+        scheme.queue_to("wages", "south", 1000, 255);
+        scheme.shift_by_another_escrow("funds", 1000);
+        world.heal();
+        if is_restored {
+            (0..3).for_each(|_| _ = world.step());
+            scheme.restore(&backups);
+        }
+        assert_eq!(scheme.fates(["wages", "sweets"]), ["committed", "queued"]);
+        scheme.shift_by_another_escrow("more", 1);
+        assert_eq!(scheme.fates(["sweets"]), ["committed"]);
+    }
+}
+
+#[test]
+fn an_offer_that_passes_another_leaves_it_its_funds_however_late_it_comes() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (ledger, [north, south, _]) = (scheme.ledgers[0], scheme.centre.tellers);
+    let offer = |amount: i64| {
+        let legs = vec![Leg::new(north, 1, -amount), Leg::new(south, 1, amount)];
+        let offer = Settlement { may_wait: true, ..Settlement::new("x", legs) };
+        scheme.centre.escrow.settle(offer).wait().map(|it| it.applied).map_err(code)
+    };
+    ledger.keep_back(1, "x", 990).wait().unwrap();
+    assert_eq!([offer(11), offer(10)], [Err("later: insufficient_funds".into()), Ok(true)]);
 }

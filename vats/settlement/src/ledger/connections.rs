@@ -71,6 +71,11 @@ impl Connections {
         Owner { escrow, attempt: Some((name.0, number)) }
     }
 
+    /// Whether an escrow has taken another's address.
+    pub fn has_replaced_one(&self) -> bool {
+        self.ties.iter().any(|(number, tie)| self.by_tie.get(&tie).is_none_or(|it| it.number != number))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }

@@ -47,8 +47,10 @@ pub(super) async fn locate(this: Ref<Ledger>, name: &str, escrow: Option<&str>, 
             Some(escrow) => ledger.connections.escrow_number(escrow),
             None => ledger.statement.get(&line).map(|it| it.escrow).filter(|it| *it > 0),
         };
-        let own =
-            ledger.connections.after(None).filter(|(_, it)| escrow.is_none_or(|escrow| it.escrow == escrow));
+        // One that was replaced can no longer say what it meant.
+        let is_known = escrow.is_some() || !ledger.connections.has_replaced_one();
+        let own = ledger.connections.after(None);
+        let own = own.filter(|(_, it)| is_known && escrow.is_none_or(|escrow| it.escrow == escrow));
         Vec::from_iter(own.map(|((address, own_name), it)| {
             granted::<EscrowAgent>(&address, GRANT).with_expiry(PATIENCE).address_of(
                 name,

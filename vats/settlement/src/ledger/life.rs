@@ -23,6 +23,7 @@ struct Unheld<'a> {
     share: &'a Share,
     is_deal: bool,
     is_firm: bool,
+    may_wait: bool,
 }
 
 impl Unheld<'_> {
@@ -79,9 +80,12 @@ impl Books for Unheld<'_> {
     }
 
     fn set_aside(&mut self) -> Result<(), Objection> {
-        let Self { ledger, session, share, is_firm, .. } = self;
+        let Self { ledger, session, share, is_firm, may_wait, .. } = self;
         let scope = session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
         ledger.check_doubtful(share)?;
+        if *may_wait {
+            ledger.check_turn(share)?;
+        }
         session.sums = ledger.set_aside(&share.moves, scope, session.sums, *is_firm)?;
         Ok(())
     }
@@ -113,7 +117,7 @@ impl Ledger {
             let why = "the ledger has been given a currency; upgrade the escrow, and `connect` it again";
             return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, why)));
         }
-        let mut unheld = Unheld { ledger: self, session, number, share: &share, is_deal, is_firm };
+        let mut unheld = Unheld { ledger: self, session, number, share: &share, is_deal, is_firm, may_wait };
         let Step { effect, answer } = rules::reserve(may_wait, &mut unheld);
         match effect {
             Some(Effect::Hold { is_screened }) => {
@@ -167,6 +171,7 @@ impl Ledger {
             share,
             is_deal: false,
             is_firm: false,
+            may_wait: false,
         });
         let Step { effect, answer } = rules::end(record, end, unheld.as_mut(), is_pruned);
         match (effect, row, share) {

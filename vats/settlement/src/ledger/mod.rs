@@ -520,6 +520,21 @@ impl Ledger {
         Ok(state)
     }
 
+    /// For that vat. An offer under this ID must leave the account so much. At `i64::MAX` it is not taken at all.
+    pub fn keep_back(&mut self, account: u64, id: String, amount: i64) -> Result<()> {
+        check_id(&id).map(|()| self.set_kept_back(account, &Id::of(&id), amount))
+    }
+
+    /// For that vat, which has said all that is to be kept back. After a restore, offers wait until it says so again.
+    pub fn resume_offers(&mut self) {
+        self.tries.offers_resumed_in.insert(&0, &incarnation());
+    }
+
+    /// For that vat. Whether version 0.6 has run the ledger, and how many escrows it has met.
+    pub fn past(&self) -> (bool, u32) {
+        (self.party().read(Party::upgraded).is_some(), self.counts.named_escrows)
+    }
+
     /// For that vat. The payments from its accounts that are on hold.
     pub fn unended(&self, after: Option<(u32, u64)>) -> Page<crate::wire::Unended, (u32, u64)> {
         self.list_unended(after)
@@ -541,7 +556,8 @@ impl Ledger {
     }
 
     /// Forgets that vat, which is gone for good.
-    pub fn unfollow(&self) {
+    pub fn unfollow(&mut self) {
+        self.tries.offers_resumed_in.remove(&0);
         self.party().update(Party::unfollow);
     }
 
