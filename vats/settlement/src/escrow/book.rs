@@ -65,7 +65,7 @@ impl Escrow {
             when: attempt.when,
             settled_by: attempt.owner().map(|owner| owner.escrow.clone()),
             is_finished: attempt.is_finished(),
-            bytes: attempt.row().len(),
+            bytes: attempt.stored_bytes(),
             reference: attempt.terms.reference.clone(),
         }
     }
@@ -132,12 +132,12 @@ impl Escrow {
         });
         let mut progress = self.earlier.progress();
         let mut records = self.earlier.records.iter_after(Some(&numbered)).peekable();
-        let mut tries = self.tries.iter_after(Some(&numbered)).peekable();
+        let mut tries = self.tries.from(numbered.saturating_add(1)).peekable();
         let numbered = std::iter::from_fn(|| {
             let record = records.next_if(|(number, _)| tries.peek().is_none_or(|(next, _)| number < next));
             let record = record
                 .map(|(number, record)| self.show_record(number, record.with_progress(progress(number))));
-            record.or_else(|| tries.next().map(|(number, row)| self.show_try(number, Try::from_row(row))))
+            record.or_else(|| tries.next().map(|(number, attempt)| self.show_try(number, attempt)))
         });
         let numbered = numbered.map(|kept| (Cursor::Number(kept.number), Some(kept)));
         page_of(earlier.chain(numbered), limit)

@@ -5,7 +5,6 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Escrow, Outcome, Status,
-    attempt::Try,
     book::{Found, Kept},
 };
 use crate::{
@@ -63,8 +62,8 @@ impl Escrow {
         Kept { number, status: Status { id, outcome, applied, payer, .. }, .. }: Kept,
         horizon: Time,
     ) {
-        match self.tries.remove(&number) {
-            Some(row) => self.note_forgotten(number, &Try::from_row(row)),
+        match self.tries.remove(number) {
+            Some(attempt) => self.note_forgotten(number, &attempt),
             None => self.forget_record(number),
         }
         let id = Id::of(&id);

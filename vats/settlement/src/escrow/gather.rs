@@ -54,7 +54,8 @@ pub(super) struct Load {
 
 impl Load {
     /// Returns false if it does not fit. A try that has finished still counts a little.
-    pub fn add(&mut self, next: Option<InHand>) -> bool {
+    pub fn add(&mut self, escrow: &Escrow, number: u64) -> bool {
+        let next = escrow.in_hand(number);
         let (legs, bytes) = next.as_ref().map_or((1, 0), |InHand { attempt, .. }| {
             (
                 attempt.leg_count as usize,
@@ -170,7 +171,7 @@ impl Escrow {
     pub(super) fn flush(&mut self, this: Ref<Self>) -> Option<Flight> {
         let (mut load, mut is_empty) = (Load::default(), true);
         while is_empty && let Some((first, count)) = self.queue.take_run() {
-            if let Some(taken) = (0..count).find(|nth| !load.add(self.in_hand(first + u64::from(*nth)))) {
+            if let Some(taken) = (0..count).find(|nth| !load.add(self, first + u64::from(*nth))) {
                 self.queue.keep_run(first + u64::from(taken), count - taken);
                 Courier::spawn(this, Task::Flush);
                 is_empty = false;

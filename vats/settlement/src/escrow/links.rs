@@ -232,7 +232,7 @@ impl Escrow {
         }
         let mut load = Load::default();
         let taken: Vec<_> =
-            self.links.owed_after(ledger, 0).take_while(|number| load.add(self.in_hand(*number))).collect();
+            self.links.owed_after(ledger, 0).take_while(|number| load.add(self, *number)).collect();
         let flight = self.launch(this, load.round, Some(ledger));
         if self.links.get(ledger).flow == link.flow {
             taken.iter().for_each(|number| self.links.clear_owed(ledger, *number));

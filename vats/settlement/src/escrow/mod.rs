@@ -35,6 +35,7 @@ mod seal;
 mod settle;
 mod tellers;
 mod terms;
+mod tries;
 mod unbacked;
 mod when;
 mod witnessed;
@@ -64,6 +65,7 @@ pub use recovery::{CONDITIONS_GRANT, EscrowAgent, EscrowAgentCalls};
 use routes::Splits;
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
+use tries::Tries;
 use vatkeep_sdk::{Eventual, prelude::*};
 use witnesses::Witnessing;
 
@@ -88,8 +90,9 @@ pub struct Escrow {
     witness: Ref<Witness>,
     /// Each ID's number.
     numbers: Map<IdKey, u64>,
-    #[map(name = "tries")]
-    tries: Map<u64, Bytes>,
+    #[section]
+    #[serde(skip)]
+    tries: Tries,
     /// For each try whose client's call is not its flight.
     #[map(name = "replies")]
     replies: Map<u64, Resolver<Status>>,
@@ -181,7 +184,7 @@ impl Escrow {
         let this = Ref::new(Self {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
-            tries: Map::new(),
+            tries: Tries::default(),
             replies: Map::new(),
             conditions: Conditions::default(),
             files: Files::default(),
@@ -462,7 +465,7 @@ impl Escrow {
         let mut page = self.outcomes(after, Some(limit), None)?;
         for row in &mut page.rows {
             row.attempt =
-                self.outcomes.rows.get(&row.number).map(|it| it.0).filter(|it| self.tries.contains(it));
+                self.outcomes.rows.get(&row.number).map(|it| it.0).filter(|it| self.tries.contains(*it));
             self.name_keepers(row);
         }
         Ok(page)

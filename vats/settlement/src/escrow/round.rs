@@ -22,7 +22,7 @@ pub(super) fn find(round: &mut Round, number: u64) -> Option<&mut InHand> {
 
 impl Escrow {
     pub(super) fn attempt(&self, number: u64) -> Option<Try> {
-        self.tries.get(&number).map(Try::from_row)
+        self.tries.get(number)
     }
 
     /// Leaves out those that have finished.
@@ -39,9 +39,8 @@ impl Escrow {
     }
 
     pub(super) fn in_hand(&self, number: u64) -> Option<InHand> {
-        let row = self.tries.get(&number)?;
-        let row = if number > self.witnesses.last_of_0_6() { row } else { self.with_duties(row) };
-        let attempt = Try::from_row(row);
+        let attempt = self.tries.get(number)?;
+        let attempt = if number > self.witnesses.last_of_0_6() { attempt } else { self.with_duties(attempt) };
         if attempt.is_finished() {
             return None;
         }
@@ -149,9 +148,9 @@ impl Escrow {
                 self.recovery.note_finished(*number);
             }
             if is_finished && !has_outcome {
-                self.tries.remove(number);
+                self.tries.remove(*number);
             } else {
-                self.tries.insert(number, &attempt.to_row());
+                self.tries.keep(*number, attempt);
             }
         }
         self.open.remove(&finished);

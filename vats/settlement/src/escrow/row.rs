@@ -91,8 +91,13 @@ impl<'a> Reader<'a> {
 
 impl Try {
     /// What it was read from, if anything.
-    pub fn row(&self) -> &[u8] {
+    fn row(&self) -> &[u8] {
         self.terms.row()
+    }
+
+    /// As it was read.
+    pub fn stored_bytes(&self) -> usize {
+        self.row().len()
     }
 
     /// The name of the link to a part's ledger.

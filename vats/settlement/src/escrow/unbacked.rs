@@ -21,7 +21,7 @@ impl Escrow {
 
     pub(super) fn sweep(&mut self, this: Ref<Self>, crowded: &str, from: u64) {
         let mut load = Load::default();
-        if let Some(rest) = self.open.from(from).find(|number| !load.add(self.in_hand(*number))) {
+        if let Some(rest) = self.open.from(from).find(|number| !load.add(self, *number)) {
             Courier::spawn(this, Task::Sweep(crowded.to_owned(), rest));
         }
         for InHand { number, attempt } in load.round {

@@ -85,7 +85,7 @@ impl Escrow {
                 return None;
             };
             let found = (number <= self.witnesses.last_of_0_6()).then(|| self.attempt(number)).flatten();
-            load += found.as_ref().map_or(1, |it| weight(it.leg_count as usize, it.row().len()));
+            load += found.as_ref().map_or(1, |it| weight(it.leg_count as usize, it.stored_bytes()));
             found.inspect(|attempt| self.log_if_ended_inside(number, attempt, at));
         }
         Some(Task::LogInside(Some(walk)))

@@ -16,10 +16,9 @@ use crate::{
 impl Escrow {
     /// Version 0.6 gave a try neither a witness nor a keeper. Its deals stay unmarked.
     #[cold]
-    pub(in crate::escrow) fn with_duties(&self, row: Bytes) -> Bytes {
-        let attempt = Try::from_row(row);
+    pub(in crate::escrow) fn with_duties(&self, attempt: Try) -> Try {
         if attempt.end().is_some() || attempt.parts().iter().any(|it| it.duties.keeps_refund) {
-            return attempt.row().to_vec().into();
+            return attempt;
         }
         let terms = self.located(attempt.terms.clone());
         let head = terms.head(attempt.begun());
@@ -31,7 +30,7 @@ impl Escrow {
         if fresh.is_inside() && self.party().read(Party::is_enrolled) {
             head.witnessed.get_or_insert_default();
         }
-        Try { life: Life::resume(terms, head, parts), ..attempt }.to_row()
+        Try { life: Life::resume(terms, head, parts), ..attempt }
     }
 
     fn log_funded(&self, number: u64, attempt: &Try) {
@@ -45,7 +44,7 @@ impl Escrow {
             .open
             .from(from)
             .take_while(|number| *number <= self.witnesses.last_of_0_6())
-            .find(|number| !load.add(self.in_hand(*number)));
+            .find(|number| !load.add(self, *number));
         for it in load.round.iter().filter(|it| it.attempt.has_when && it.attempt.end().is_none()) {
             if it.attempt.terms.parts.iter().any(|part| !self.links.get(&part.ledger).is_remote) {
                 self.earlier.unmarked.insert(&it.number, &it.attempt.is_funded());

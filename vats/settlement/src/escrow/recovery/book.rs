@@ -42,7 +42,7 @@ pub(in crate::escrow) fn page(entries: &[Booked]) -> Option<Bytes> {
 
 impl Try {
     pub(super) fn weight(&self) -> usize {
-        crate::resync::weight(self.leg_count as usize, self.row().len())
+        crate::resync::weight(self.leg_count as usize, self.stored_bytes())
     }
 }
 
@@ -145,8 +145,7 @@ impl Escrow {
     /// A ledger that lacks this try can no longer be given it.
     pub(in crate::escrow) fn note_forgotten(&mut self, number: u64, attempt: &Try) {
         let span = number / SPAN_TRIES;
-        let next =
-            self.tries.iter_from(&(span * SPAN_TRIES)).next().map_or(self.counts.admitted, |(next, _)| next);
+        let next = self.tries.from(span * SPAN_TRIES).next().map_or(self.counts.admitted, |(next, _)| next);
         if next / SPAN_TRIES > span {
             let keys = self
                 .books
@@ -228,9 +227,8 @@ impl Escrow {
         }
         let (secret, mut entries, mut unread) = (self.secret(), Vec::new(), Vec::new());
         let (mut scanned, mut legs, mut bytes, mut next) = (0, 0, 0, None);
-        let (mut tries, mut span) = (self.tries.iter_after(Some(&place.after)), 0);
-        while let Some((mut number, row)) = tries.next() {
-            let attempt = Try::from_row(row);
+        let (mut tries, mut span) = (self.tries.from(place.after.saturating_add(1)), 0);
+        while let Some((mut number, attempt)) = tries.next() {
             match attempt.part_at(ledger).map(|part| (part, attempt.booking(part))) {
                 Some((part, Booking::Try { with_mark })) => {
                     let share = attempt.share(part, &attempt.outline(number, &secret));
@@ -260,13 +258,14 @@ impl Escrow {
                 && !self.books.spans.contains(&(span, ledger.to_owned()))
             {
                 (number, scanned) = (span * SPAN_TRIES + (SPAN_TRIES - 1), scanned + SCANNED_LEGS / 20);
-                tries = self.tries.iter_after(Some(&number));
+                tries = self.tries.from(number + 1);
             }
             if scanned >= SCANNED_LEGS || legs >= BOOK_PAGE_LEGS || bytes >= PAGE_BYTES {
                 next = Some(place.following(number));
                 break;
             }
         }
+        drop(tries);
         unread
             .into_iter()
             .for_each(|number| _ = self.revise(self.this(), number, |it| it.apply(Event::VoteVoided)));

@@ -99,7 +99,7 @@ impl Escrow {
 
     /// For the first of these holds of a ledger that has returned. Also gives the last of those. A commit is owed to it anyway.
     pub(super) fn free_holds(&self, ledger: &str, holds: &[u64]) -> Result<(Promise<Option<Bytes>>, u64)> {
-        if holds.iter().any(|number| !self.tries.contains(number)) {
+        if holds.iter().any(|number| !self.tries.contains(*number)) {
             self.absentees(&[])?;
         }
         let ((ends, last), secret, mut batch) =

@@ -33,7 +33,7 @@ impl Escrow {
 
     fn replay_try(&mut self, number: u64, logged: &[u8], change: impl FnOnce(&mut Try)) -> usize {
         let (id, terms): (String, Terms) = unpack(logged);
-        let found = match self.tries.contains(&number) {
+        let found = match self.tries.contains(number) {
             true => self.in_hand(number),
             false => Some(self.unknown_try(number, Id::of(&id), terms)),
         };
@@ -43,7 +43,7 @@ impl Escrow {
             // Only an open try is judged, and gets its outcome.
             it.attempt.apply(Event::Reopened);
         }
-        self.tries.insert(&number, &it.attempt.to_row());
+        self.tries.keep(number, &it.attempt);
         self.open.add(number);
         self.claim_id(&it);
         it.attempt.leg_count as usize

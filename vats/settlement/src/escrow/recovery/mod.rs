@@ -316,12 +316,12 @@ impl Role for Escrow {
 
     fn doubt_slice(&mut self, from: u64) -> Option<u64> {
         let mut load = super::gather::Load::default();
-        let rest = self.open.from(from).find(|number| !load.add(self.in_hand(*number)));
+        let rest = self.open.from(from).find(|number| !load.add(self, *number));
         for it in &mut load.round {
             let needs_witness = self.lacks_witness(&it.attempt);
             it.attempt.apply(Event::Doubted { needs_witness });
             self.put_in_doubt(it);
-            self.tries.insert(&it.number, &it.attempt.to_row());
+            self.tries.keep(it.number, &it.attempt);
         }
         rest
     }

@@ -78,7 +78,7 @@ impl Escrow {
     pub(super) fn undecided_at(&self, ledger: &str, after: u64) -> (Vec<u64>, Vec<u64>, Option<u64>) {
         let (gap, mut load) = (self.links.get(ledger).standing.gap, Load::default());
         let before_gap = self.owed_after(ledger, after).take_while(|number| Some(*number) <= gap);
-        let last = before_gap.take(PAGE_LEGS / 2).take_while(|number| load.add(self.in_hand(*number))).last();
+        let last = before_gap.take(PAGE_LEGS / 2).take_while(|number| load.add(self, *number)).last();
         let numbers = |it: &InHand| {
             it.number..=it.number + u64::from(it.attempt.has_mark() && it.attempt.may_disagree())
         };
@@ -161,7 +161,7 @@ impl Escrow {
         sealed: &[u8],
         secret: &Secret,
     ) -> Option<bool> {
-        let is_new = !self.tries.contains(&number);
+        let is_new = !self.tries.contains(number);
         let mut it = if is_new {
             let (id, terms) = secret.unseal_with_id(number, sealed)?;
             let is_pruned = terms.parts.iter().any(|it| self.books.forgotten.get(&it.ledger) >= Some(number));
@@ -172,7 +172,7 @@ impl Escrow {
         at.into_iter().for_each(|at| it.attempt.date_beside(at));
         if !is_new && !self.recovery.unjudged.contains(&number) {
             // The witness on whose word it was judged may have had the fact later.
-            self.tries.insert(&number, &it.attempt.to_row());
+            self.tries.keep(number, &it.attempt);
             return None;
         }
         it.attempt.apply(Event::Testified(fact, ledger.to_owned()));
@@ -345,7 +345,7 @@ impl Escrow {
         let (mut link, mut load) = (self.links.get(ledger), Load::default());
         link.standing.gap = None;
         self.links.keep(ledger, &link);
-        let last = self.owed_after(ledger, after).take_while(|number| load.add(self.in_hand(*number))).last();
+        let last = self.owed_after(ledger, after).take_while(|number| load.add(self, *number)).last();
         self.judge_all(load.round);
         last.or_else(|| self.end_wait(ledger))
     }
@@ -353,7 +353,7 @@ impl Escrow {
     /// The same for one that is gone for good. What it had yet to vote on or to free is dropped, and its commits stay listed.
     pub(super) fn abandon_slice(&mut self, ledger: &str, after: u64) -> Option<u64> {
         let mut load = Load::default();
-        let last = self.open.from(after + 1).take_while(|number| load.add(self.in_hand(*number))).last();
+        let last = self.open.from(after + 1).take_while(|number| load.add(self, *number)).last();
         let parts =
             Vec::from_iter(load.round.iter().filter_map(|it| Some((it.number, it.attempt.part_at(ledger)?))));
         self.judge_all(load.round);
