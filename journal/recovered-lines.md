@@ -29,10 +29,22 @@ Each earlier fix had made a guess better: clock offsets from greetings, times fr
 `balance_at` added up the lines dated up to a time. A slow clock dated a debit before its credit, which gave -69 for an account that was never overdrawn, and changed 29 answers in one run.
 It is now the balance after the last such line by number, and the ledger first stores the time as a floor for later lines.
 
-Dating every line after the latest would let one fast reading spoil a month. The floor rises only to a time that a client has asked about.
+Dating every line after the latest would let one fast reading spoil a month. The floor rises only to about a time that a client has asked about.
 
 The first design refused every time ahead of the ledger's clock, since a slow clock cannot tell the future from the past. The client libraries' own scenario asks for an hour ahead to get the present balance.
 So the ledger keeps the greatest lead that its wall clock has had over the steady one, and refuses only the times that this leaves in doubt.
+
+### The floor after a restore
+
+The floor was at first only in the store, so a restore under a slow clock dated a line before an answer that the lost history had given.
+
+| Option | Why not, or why |
+|---|---|
+| Raise the floor to the directory's or an escrow's clock at each recovery | One fast clock elsewhere would date a month of this ledger's lines, and it misses a lost history whose own clock was fast. |
+| Log the floor, and answer once the directory has it | Chosen. It rests on no clock. To spare most answers that round trip, the floor goes up to a minute past the time asked about. |
+| Where no directory can vouch, refuse the span between the ledger's clock and the others' | Chosen for that case. A wrong clock elsewhere then costs answers, and no dates. |
+
+The logged floor binds only new lines. Lost ones are from before it, so a guess's span reaches up to it.
 
 ## Webhook keys
 
@@ -46,4 +58,4 @@ Where 0.7 upgraded the vat, nothing records which worker showed a row.
 
 - With an escrow beside its ledger, every recovered time is a guess, so `balance_at` refuses the whole gap for the accounts that paid in it.
 - After a fast reading, every line until that time has passed would be recovered as a guess.
-- The floor is not in the directory's log. A restore and then a slow clock can still date a line before an answer that the lost history gave.
+- A balance for a new time waits for the directory, and is refused while that is away.

@@ -178,7 +178,19 @@ impl Feed {
     }
 
     pub fn note_clock(&mut self) {
-        self.tip.latest = self.horizon();
+        self.note_time(now());
+    }
+
+    /// For a time that the clock is known to have shown.
+    pub fn note_time(&mut self, time: Time) {
+        self.tip.latest = self.tip.latest.max(time);
+    }
+
+    /// How many rows are known to be from before the first of so many restores.
+    pub fn rows_before_restores(&self, restores: usize) -> u64 {
+        let mut starts = Vec::from_iter(self.branches().into_iter().map(|(_, start)| start));
+        starts.push(self.tip.last);
+        starts.len().checked_sub(restores + 1).map_or(0, |nth| starts[nth])
     }
 
     /// The time of the last row that an earlier incarnation wrote.

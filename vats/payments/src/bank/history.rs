@@ -7,7 +7,7 @@ mod put_back;
 pub(super) use balances::balance_at;
 use vatkeep_sdk::prelude::*;
 
-use super::parse_cursor;
+use super::{Bank, parse_cursor};
 use crate::{Page, SLICE_ROWS, digest, messages::Side, refusal};
 
 /// Of one settlement.
@@ -364,12 +364,13 @@ impl History {
 }
 
 pub(super) async fn statement(
-    history: Ref<History>,
+    bank: Ref<Bank>,
     account: u64,
     period: Period,
     after: Option<&str>,
     limit: Option<usize>,
 ) -> Result<Statement> {
+    let (history, ledger) = bank.read(|bank| (bank.history, bank.place.party));
     misfiled::refile(history, account).await;
     let mut next = Some(history.read(|it| it.place_of(account, period, after))?);
     let state = || (incarnation(), history.read(|it| it.whole_since));
@@ -382,10 +383,11 @@ pub(super) async fn statement(
             sleep(Duration::ZERO).await;
         }
     }
+    let Page { mut rows, next, more } = Page::of(lines.into_iter(), limit);
+    put_back::hide_balances(ledger, &mut rows).await?;
     if state() != began {
         return Err(crate::for_now("unavailable", "the bank was pruned or restored meanwhile"));
     }
-    let Page { rows, next, more } = Page::of(lines.into_iter(), limit);
     let next = next.map(|(time, number)| history.read(|it| it.cursor(time, number)));
     Ok(Statement { rows, next, more, whole_since: began.1 })
 }

@@ -507,8 +507,7 @@ impl Bank {
     ) -> Result<Statement> {
         catch_up(this).await?;
         funds(this, account).await?;
-        let (history, period) = (this.read(|bank| bank.history), period.unwrap_or_default());
-        history::statement(history, account, period, after.as_deref(), limit).await
+        history::statement(this, account, period.unwrap_or_default(), after.as_deref(), limit).await
     }
 
     /// An account's balance after every line up to that time.

@@ -203,18 +203,90 @@ fn a_balance_is_refused_for_the_span_in_which_a_restore_has_lost_a_lines_time() 
 }
 
 #[test]
-#[should_panic = "a past balance has changed"]
-fn known_issue_a_restore_under_a_slow_clock_changes_a_balance_that_was_given_since_the_backup() {
+fn a_restore_under_a_slow_clock_changes_no_balance_that_was_given_since_the_backup() {
+    let unknown = || Err("error: time_unknown".to_owned());
+    for (is_enrolled, slows_first) in [(true, true), (true, false), (false, true), (false, false)] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, ledger) = (scheme.banks[0], scheme.ledgers[0]);
+        if !is_enrolled {
+            ledger.gone("directory").wait().unwrap();
+        }
+        let (backups, at) = (scheme.back_up(NORTH), |time| bank.balance_at(1, time).wait().map_err(code));
+        let skew = |hours: i64| world.skew_clock(scheme.kernels[0], hours * HOUR.as_millis() as i64);
+        world.advance(3 * HOUR / 2);
+        let before = world.now();
+        world.advance(HOUR / 4);
+        scheme.pay(0, "lost", "bo@south", 20);
+        world.advance(HOUR / 4);
+        let noon = world.now();
+        assert_eq!([before, noon].map(at), [Ok(OPENING), Ok(OPENING - 20)]);
+        let restore = || {
+            skew(-i64::from(slows_first));
+            scheme.restore(&backups);
+            _ = ledger.open_without("directory").wait();
+            world.advance(A_WHILE);
+            skew(-1);
+        };
+        restore();
+        scheme.pay(0, "slow", "bo@south", 1);
+        let check = || {
+            for (time, given) in [(before, OPENING), (noon, OPENING - 20)] {
+                assert!(
+                    [Ok(given), unknown()].contains(&at(time)),
+                    "{is_enrolled} {slows_first}: {:?}",
+                    at(time)
+                );
+            }
+        };
+        check();
+        if is_enrolled && !slows_first {
+            assert_eq!([before, noon].map(at), [Ok(OPENING), Ok(OPENING - 20)]);
+        }
+        skew(0);
+        world.advance(HOUR);
+        check();
+        assert_eq!(at(world.now()), Ok(OPENING - 21));
+        restore();
+        check();
+    }
+}
+
+#[test]
+fn a_new_past_balance_waits_for_the_directory() {
     let world = World::new();
     let scheme = Scheme::new(&world);
+    let at = |time| scheme.banks[0].balance_at(1, time).wait().map_err(code);
+    world.advance(HOUR);
+    let noon = world.now();
+    world.advance(HOUR);
+    assert_eq!(at(noon), Ok(OPENING));
+    world.cut(scheme.kernels[0], scheme.directory);
+    assert_eq!([noon, noon + A_WHILE].map(at), [Ok(OPENING), Ok(OPENING)]);
+    for _ in 0..2 {
+        assert_eq!(at(noon + HOUR / 2), Err("later: unavailable".into()));
+    }
+    world.heal();
+    assert_eq!(at(noon + HOUR / 2), Ok(OPENING));
+}
+
+#[test]
+#[should_panic = "a past balance has changed"]
+fn known_issue_a_restore_with_no_directory_changes_a_past_balance_if_every_clock_is_set_back() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.ledgers[0].gone("directory").wait().unwrap();
     let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
     world.advance(2 * HOUR);
     let noon = world.now();
     assert_eq!(bank.balance_at(1, noon).wait(), Ok(OPENING));
-    world.skew_clock(scheme.kernels[0], -(HOUR.as_millis() as i64));
+    let skew = |ms| [scheme.kernels[0], scheme.centre.kernel].map(|kernel| world.skew_clock(kernel, ms));
+    skew(-(HOUR.as_millis() as i64));
     scheme.restore(&backups);
+    scheme.ledgers[0].open_without("directory").wait().unwrap();
+    world.advance(A_WHILE);
     scheme.pay(0, "slow", "bo@south", 1);
-    world.skew_clock(scheme.kernels[0], 0);
+    skew(0);
     let again = bank.balance_at(1, noon).wait();
     assert!(again.is_err() || again == Ok(OPENING), "a past balance has changed");
 }

@@ -98,8 +98,11 @@ fn look_alikes_that_0_7_gave_to_two_accounts_can_be_loaded_again_among_a_thousan
 }
 
 /// Version 0.7 restores a bank whose accounts 8 and 9 have paid through two escrows, and is then upgraded.
-/// Returns the bank, and each balance that it gave before that.
-fn restore_under_0_7(world: &World) -> (Remote<'_, Bank>, Vec<(u64, Time, i64)>) {
+/// Returns the bank, its ledger, and each balance that it gave before that.
+fn restore_under_0_7(
+    world: &World,
+    prunes: bool,
+) -> (Remote<'_, Bank>, Remote<'_, Ledger>, Vec<(u64, Time, i64)>) {
     let (mut scheme, [kernel]) = (Scheme::new(world), world.kernels());
     let ledger = world.deploy::<Ledger>(kernel, "ledger", LEDGER, ("EUR",));
     ledger.enrol(scheme.directory.address_of("directory"), None).wait().unwrap();
@@ -108,6 +111,12 @@ fn restore_under_0_7(world: &World) -> (Remote<'_, Bank>, Vec<(u64, Time, i64)>)
     let first = scheme.centre;
     scheme.move_to_a_spare_hub();
     let centres = [first, scheme.centre].map(|it| (it, connect(it.escrow, "east", ledger)));
+    let legs = vec![
+        Leg::new(centres[0].1, 8, 0),
+        Leg::new(first.tellers[1], 1, -1),
+        Leg::new(first.tellers[1], 2, 1),
+    ];
+    assert!(first.escrow.settle(Settlement::new("kept", legs)).wait().unwrap().applied);
     let (backup, mut given) = (world.backup(kernel), Vec::new());
     // Whichever book comes first, it has a debit whose funds are in the other.
     for (centre, account, amount) in [(0, 8, 500), (1, 8, -500), (1, 9, 400), (0, 9, -400), (0, 8, 7)] {
@@ -122,27 +131,42 @@ fn restore_under_0_7(world: &World) -> (Remote<'_, Bank>, Vec<(u64, Time, i64)>)
     assert!(
         given.iter().all(|&(account, time, balance)| bank.balance_at(account, time).wait() == Ok(balance))
     );
+    if prunes {
+        world.advance(A_WHILE);
+        prune(ledger);
+    }
     world.upgrade(kernel, "ledger", built::LEDGER, ()).unwrap();
     world.upgrade(kernel, "bank", built::BANK, ()).unwrap();
-    (bank, given)
+    (bank, ledger, given)
 }
 
 #[test]
 fn an_upgrade_changes_no_past_balance_among_the_lines_that_0_7_put_back() {
     let world = sandboxed();
-    let (bank, given) = restore_under_0_7(&world);
+    let (bank, _, given) = restore_under_0_7(&world, false);
     let balances = given.iter().map(|&(account, time, _)| bank.balance_at(account, time).wait().unwrap());
     assert_eq!(Vec::from_iter(balances), [500, 0, 400, 0, 7]);
 }
 
 #[test]
-#[should_panic = "an overdraft that never was"]
-fn known_issue_a_line_that_0_7_put_back_keeps_its_false_balance_in_the_banks_statement() {
-    let world = sandboxed();
-    let (bank, _) = restore_under_0_7(&world);
-    let lines = [8, 9].map(|account| bank.statement(account, None, None, None).wait().unwrap().rows);
-    let is_sound = |line: &Line| line.balance.is_none_or(|it| it >= 0);
-    assert!(lines.iter().flatten().all(is_sound), "an overdraft that never was");
+fn a_line_that_0_7_put_back_has_no_balance_in_the_banks_statement_whoever_has_pruned_it() {
+    for (is_pruned_by_0_7, is_pruned_later) in [(false, false), (true, false), (false, true)] {
+        let world = sandboxed();
+        let (bank, ledger, _) = restore_under_0_7(&world, is_pruned_by_0_7);
+        if is_pruned_later {
+            prune(ledger);
+        }
+        let balances = [8, 9].map(|account| {
+            let lines = bank.statement(account, None, None, None).wait().unwrap().rows;
+            Vec::from_iter(lines.iter().map(|it| it.balance))
+        });
+        assert_eq!(balances, [vec![Some(0), Some(0), None, None, None], vec![Some(0), None, None]]);
+    }
+}
+
+fn prune(ledger: Remote<'_, Ledger>) {
+    let last = ledger.statement(None, None).wait().unwrap().next.unwrap();
+    assert!(ledger.prune(last).wait().unwrap().done);
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub struct Begun {
     /// The epoch gives up no newer store until `confirm`.
     #[serde(default)]
     pub is_tentative: bool,
+    #[serde(default)]
+    pub now: Option<Time>,
 }
 
 #[record(compact)]
@@ -237,6 +239,6 @@ impl Directory {
             true => self.confirmed.insert(party, &(incarnation(), confirmed)),
             false => _ = self.confirmed.remove(party),
         }
-        Ok(Begun { branches: entry.branches, acts: entry.acts, is_whole, is_tentative })
+        Ok(Begun { branches: entry.branches, acts: entry.acts, is_whole, is_tentative, now: Some(now()) })
     }
 }

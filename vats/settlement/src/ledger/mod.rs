@@ -39,7 +39,7 @@ use keys::Keys;
 use mandate::Mandates;
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use members::Acceptance;
-use migrate::{Caller, EarlierRows, LedgerV1, Reserved, too_old};
+use migrate::{Caller, EarlierRows, LedgerV1, PutBack, Reserved, too_old};
 pub use migrate::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
 use overdue::HoldAlarms;
 use recount::Days;
@@ -99,6 +99,9 @@ pub struct Ledger {
     #[section]
     #[serde(skip)]
     dating: Dating,
+    #[section]
+    #[serde(skip)]
+    put_back: PutBack,
     counts: Counts,
     feed: Feed,
     #[section]
@@ -355,6 +358,7 @@ impl Ledger {
         let (mut feed, mut statement) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.statement));
         let pruned = feed.prune(&mut statement, &through, |number, change| {
             self.keep_terms(number, &change);
+            self.put_back.note_pruned(number, &change);
             Ok(())
         });
         (self.feed, self.statement) = (feed, statement);
@@ -541,8 +545,13 @@ impl Ledger {
     }
 
     /// For that vat. The account's balance now. If `time` has passed, no later line is dated at or before it.
-    pub fn balance_after(&mut self, account: u64, time: Time) -> Result<i64> {
-        self.raise_floor(account, time)
+    pub async fn balance_after(this: Ref<Self>, account: u64, time: Time) -> Result<i64> {
+        dates::balance_after(this, account, time).await
+    }
+
+    /// For that vat. Those of these lines whose balances, as version 0.7 showed them, may be false.
+    pub fn false_balances(&self, numbers: Vec<u64>) -> Vec<u64> {
+        self.may_have_put_back(numbers)
     }
 
     /// For that vat. Whether the account may be overdrawn.
@@ -741,7 +750,7 @@ impl Ledger {
     fn enter(&mut self, change: Change) -> u64 {
         self.read_clocks();
         self.counts.total += i128::from(change.amount);
-        let (time, recovered) = (self.line_time(), self.mark_if_closed(&change));
+        let (time, recovered) = (self.take_line_time(), self.mark_if_closed(&change));
         self.feed.append_at(time, &mut self.statement, |at| Change { at, recovered, ..change })
     }
 }

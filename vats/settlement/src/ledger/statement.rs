@@ -47,6 +47,13 @@ pub(super) struct Change {
     pub recovered: Option<Recovered>,
 }
 
+impl Change {
+    /// Version 0.7 gave such a line only a date.
+    pub fn is_put_back(&self) -> bool {
+        self.recovered.is_some() || self.dated.is_some() && self.id.is_some()
+    }
+}
+
 impl Row for Change {
     fn stamp(&self) -> Stamp {
         self.at
@@ -66,6 +73,7 @@ impl Ledger {
         let (start, mut names) = (self.feed.start(&self.statement, after)?, BTreeMap::new());
         let mut own_names = BTreeMap::new();
         Ok(self.feed.page(&self.statement, start, limit, |number, change, rows| {
+            let is_put_back = change.is_put_back();
             let Change {
                 account,
                 amount,
@@ -83,8 +91,6 @@ impl Ledger {
                 dated,
                 recovered,
             } = change;
-            // Version 0.7 gave a line that it put back only a date.
-            let is_put_back = recovered.is_some() || dated.is_some() && id.is_some();
             let may_be_redated = id.is_none() && dated.is_none();
             let latest =
                 may_be_redated.then(|| self.party().read(|party| party.latest_date_of(number))).flatten();

@@ -191,6 +191,11 @@ impl Party {
         self.is_vouched_for
     }
 
+    /// Whether it has had, or is to have, every act that it lost.
+    pub(crate) fn has_whole_log(&self) -> bool {
+        self.is_vouched_for && !self.is_alone
+    }
+
     /// Returns whether it has taken another's key.
     fn enrol(&mut self, directory: &str, key: Option<&str>, is_unused: bool) -> Result<bool> {
         let is_same = self.directory.as_deref() == Some(directory);
@@ -259,7 +264,7 @@ impl Party {
     }
 
     fn begin(&mut self, begun: Option<&Begun>) {
-        let Some(Begun { branches, acts, is_whole, is_tentative }) = begun else {
+        let Some(Begun { branches, acts, is_whole, is_tentative, .. }) = begun else {
             let epoch = next_epoch(self.epoch(), BLIND_STEP);
             self.branches.push(Branch { epoch, from: self.claim.progress });
             return self.stage = Stage::Fetching(0, 0);
@@ -271,7 +276,7 @@ impl Party {
     }
 
     fn end_resuming(&mut self, unrecoverable: Option<&str>) {
-        if let Some(why) = unrecoverable.filter(|_| self.is_vouched_for && !self.is_alone) {
+        if let Some(why) = unrecoverable.filter(|_| self.has_whole_log()) {
             self.stage = Stage::Unsure;
             return self.wait(&waits::directory(), why, false);
         }
@@ -331,6 +336,7 @@ impl Turn {
                 let begun = registry.begin(identity, claim, latest).await?;
                 self.check(party)?;
                 party.update(|party| party.begin(Some(&begun)));
+                begun.now.inspect(|time| this.update(|role| role.hear_clock(*time)));
             }
             (Stage::Fetching(first, end), Some(registry)) if first < end => {
                 let page = registry.log(first).await;

@@ -69,6 +69,8 @@ pub(crate) trait Role: Object {
     fn opening_acts(&self) -> u64 {
         0
     }
+    /// What its directory's clock shows as it gives an epoch.
+    fn hear_clock(&mut self, _time: Time) {}
     /// It has taken a lost party's key.
     fn inherit(&mut self) {}
 
@@ -167,6 +169,10 @@ impl Party {
 
     pub(crate) fn epoch(&self) -> u64 {
         Branch::last_epoch(&self.branches)
+    }
+
+    pub(crate) fn restores(&self) -> usize {
+        self.branches.len()
     }
 
     pub(crate) fn is_enrolled(&self) -> bool {

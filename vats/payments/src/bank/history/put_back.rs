@@ -1,10 +1,15 @@
 //! Version 0.7 gave a line that a recovery put back a running balance, though books come in any order, and did not mark it.
 //!
-//! So if it was ever restored, an account's lines up to the last whose time fell each count by their own time, as they did then.
+//! A statement shows no balance in such a line, and only the ledger knows which they are.
+//!
+//! If it was ever restored, an account's lines up to the last whose time fell each count by their own time, as they did then.
+
+use std::collections::BTreeSet;
 
 use vatkeep_sdk::prelude::*;
 
-use super::{History, Period, Place, READ_AT_ONCE};
+use super::{History, Line, Period, Place, READ_AT_ONCE};
+use crate::{PATIENCE, answer_if_served, bank::THE_LEDGER};
 
 impl History {
     pub(in crate::bank) fn note_upgrade(&mut self) {
@@ -17,6 +22,17 @@ impl History {
         let (number, _) = self.last_fall.get(&account)?;
         (self.was_restored.get(&0) == Some(true)).then_some(number)
     }
+}
+
+pub(super) async fn hide_balances(ledger: Ref, lines: &mut [Line]) -> Result<()> {
+    let may_be_false = |line: &&Line| line.id.is_some() && line.balance.is_some();
+    let numbers = Vec::from_iter(lines.iter().filter(may_be_false).map(|line| line.number));
+    if !numbers.is_empty() && vatkeep_sdk::kernel_may_have_lost_state() {
+        let asked = ledger.call::<BTreeSet<u64>>("false_balances", (numbers,));
+        let numbers = answer_if_served(THE_LEDGER, PATIENCE, asked).await?.unwrap_or_default();
+        lines.iter_mut().filter(|line| numbers.contains(&line.number)).for_each(|line| line.balance = None);
+    }
+    Ok(())
 }
 
 /// The sum of such lines that come before the line `next`, and are dated from `since` on.

@@ -44,6 +44,11 @@ impl EscrowAgent {
         Ok(self.escrow.read(|escrow| escrow.books.forgotten.get(&name) > Some(after)))
     }
 
+    /// For a restored ledger that has lost how late it had been.
+    pub fn clock(&self) -> Time {
+        now()
+    }
+
     /// An object that can do nothing, for a ledger to watch.
     pub fn witness(&self, identity: u64) -> Result<Ref> {
         self.escrow.read(|escrow| escrow.check_identity(identity).map(|()| escrow.witness.cast()))

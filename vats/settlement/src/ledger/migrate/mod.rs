@@ -6,6 +6,7 @@
 mod book;
 mod hold;
 mod once;
+mod put_back;
 mod upkeep;
 
 pub(super) use hold::{Caller, Reserved, too_old};
@@ -13,6 +14,7 @@ pub use hold::{Hold, HoldCalls, HoldResolution, Standing};
 use once::UNNAMED;
 pub use once::{Earlier, Recalled, Trace};
 pub(super) use once::{Mark, MarkKey, Marks, STILL_READING};
+pub(super) use put_back::PutBack;
 pub(super) use upkeep::LedgerV1;
 use vatkeep_sdk::prelude::*;
 

@@ -66,6 +66,10 @@ pub(crate) enum Act {
     EndAwait(u64, String),
     /// As `UpgradedAt`, but past version 0.7.
     SkippedAt(Time),
+    /// Balances may have been given for every time up to this one.
+    Floor(Time),
+    /// None is known from the one time to the other.
+    Unsure(Time, Time),
 }
 
 impl From<Note> for Act {
@@ -117,6 +121,8 @@ impl Ledger {
                 let last = self.feed.last();
                 self.party().update(|party| party.replay_upgraded(at, last))
             }
+            Act::Floor(floor) => self.replay_floor(floor),
+            Act::Unsure(since, until) => _ = self.keep_unsure(since, until),
             Act::LateCurrency => self.note_late_currency(),
             Act::KnowsCurrency(tie, after) => _ = self.connections.note_currency_known(&tie, after),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),

@@ -184,10 +184,18 @@ impl LedgerAgent {
         if history != incarnation() || !matches!(lack, Lack::Book | Lack::Absentees) {
             return;
         }
-        let asked = match granted::<EscrowAgent>(&tie.0, GRANT)
-            .send_book(&tie.1, identity, lack == Lack::Absentees)
-            .await
-        {
+        let escrow = granted::<EscrowAgent>(&tie.0, GRANT);
+        let ask = async || {
+            if !ledger.read(Ledger::party).read(Party::has_whole_log) {
+                match escrow.clock().await {
+                    Ok(time) if history == incarnation() => ledger.update(|ledger| ledger.doubt_times(time)),
+                    Err(error) if error.code() != Some(Code::NoSuchMethod) => return Err(error),
+                    _ => {}
+                }
+            }
+            escrow.send_book(&tie.1, identity, lack == Lack::Absentees).await
+        };
+        let asked = match ask().await {
             _ if history != incarnation() => return,
             Ok(false) => ledger.update(|ledger| ledger.take_empty_book(&tie)),
             answer => answer.map(drop),

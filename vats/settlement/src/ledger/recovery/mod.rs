@@ -199,6 +199,10 @@ impl Role for Ledger {
         self.currency.is_some().into()
     }
 
+    fn hear_clock(&mut self, time: Time) {
+        self.doubt_times(time);
+    }
+
     fn inherit(&mut self) {
         if !self.predates_keys() {
             self.earlier.since.insert(&0, &Time(0));
@@ -280,7 +284,11 @@ impl Ledger {
     }
 
     fn trust_operator(&mut self, is_gone: bool) {
+        let is_recovering = !self.is_sure();
         party::trust_operator(self, is_gone);
+        if is_recovering {
+            self.doubt_times(now());
+        }
         self.ask_again();
     }
 
