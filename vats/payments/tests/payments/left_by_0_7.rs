@@ -97,12 +97,12 @@ fn look_alikes_that_0_7_gave_to_two_accounts_can_be_loaded_again_among_a_thousan
     assert_eq!(paid.map(|it| it.unwrap().payee.account), [1, 2]);
 }
 
+/// An account, a time, and its balance then.
+type Given = (u64, Time, i64);
+
 /// Version 0.7 restores a bank whose accounts 8 and 9 have paid through two escrows, and is then upgraded.
 /// Returns the bank, its ledger, and each balance that it gave before that.
-fn restore_under_0_7(
-    world: &World,
-    prunes: bool,
-) -> (Remote<'_, Bank>, Remote<'_, Ledger>, Vec<(u64, Time, i64)>) {
+fn restore_under_0_7(world: &World, prunes: bool) -> (Remote<'_, Bank>, Remote<'_, Ledger>, Vec<Given>) {
     let (mut scheme, [kernel]) = (Scheme::new(world), world.kernels());
     let ledger = world.deploy::<Ledger>(kernel, "ledger", LEDGER, ("EUR",));
     ledger.enrol(scheme.directory.address_of("directory"), None).wait().unwrap();
