@@ -1,6 +1,7 @@
 //! Sends a running kernel's store to its archive.
 //!
-//! The kernel's thread only begins and ends a [`Shipping`], and never blocks on the archive. Everything else is done on
+//! The kernel's thread only begins and ends a [`Shipping`], and withholds its confirmations while that is awaited.
+//! Everything else is done on
 //! other threads, which read confirmed entries back from the log. So an archive that is away costs only what the
 //! store is willing to keep of its log, and past that, another pass over the rows.
 
@@ -147,7 +148,7 @@ impl Shipper {
 }
 
 impl Shipping {
-    /// Whether the kernel is to confirm nothing for now: the archive answers well, but its end is still being searched for.
+    /// Whether the kernel is to confirm nothing for now: the archive answers, but could not restore this tenure yet.
     pub fn is_awaited(&self) -> bool {
         self.0.is_awaited()
     }

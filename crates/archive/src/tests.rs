@@ -215,6 +215,10 @@ impl Kernel {
         self.rows.clone()
     }
 
+    fn is_awaited(&self) -> bool {
+        self.shipping.as_ref().unwrap().is_awaited()
+    }
+
     fn has_sent_rows(&self) -> bool {
         self.shipper.report().rows_bytes > 0
     }

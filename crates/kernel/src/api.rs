@@ -35,6 +35,11 @@ pub trait Storage {
     fn room_bytes(&self) -> u64 {
         u64::MAX
     }
+
+    /// Whether no copy of the store can still be opened by the last release. Once true, it stays so.
+    fn is_upgraded(&self) -> bool {
+        true
+    }
 }
 
 /// Work that the kernel leaves to another thread. See [`crate::Kernel::next_errand`].

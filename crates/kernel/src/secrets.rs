@@ -110,6 +110,7 @@ pub(crate) enum Purpose {
     Receipt,
     Fingerprint,
     Mask,
+    Origin,
 }
 
 impl Identity {

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use vatkeep_archive::{MOST_LAG, Report, Shipper, Shipping, Time, Tuning};
@@ -19,13 +19,20 @@ use crate::{
 const KEPT_LOG_BYTES: u64 = 128 << 20;
 /// How long a process that is stopping waits to send its last entries.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// Longer than a start usually waits for an archive that keeps its promise.
+const LONG_WAIT: Duration = Duration::from_secs(3);
 /// Begins an errand that holds the note of the archive's end.
 pub(crate) const END_ERRAND: &[u8] = b"archive.end";
 const TELL_END_EVERY: Duration = Duration::from_millis(250);
 const NOTE_LAG_EVERY: Duration = Duration::from_secs(1);
 
-pub(crate) fn kept_log_bytes(config: &Config) -> u64 {
-    if config.archive.is_some() { KEPT_LOG_BYTES } else { 0 }
+/// If the archive was behind, all the log that was kept for it is found again, so that it need not be sent the rows.
+pub(crate) fn kept_log_bytes(dir: &Dir, config: &Config) -> u64 {
+    match (&config.archive, dir.archive_lacks_since()) {
+        (None, _) => 0,
+        (_, Ok(Some(_))) => u64::MAX,
+        _ => KEPT_LOG_BYTES,
+    }
 }
 
 pub(crate) fn start(dir: &Dir, config: &Config) -> Option<Shipper> {
@@ -42,7 +49,7 @@ pub(crate) struct Archiving {
     before: Position,
     is_marked: bool,
     has_booted: bool,
-    shipping: Option<Shipping>,
+    shipping: Option<(Shipping, Instant)>,
 }
 
 impl Archiving {
@@ -76,7 +83,11 @@ impl Archiving {
     }
 
     pub fn is_awaited(&self) -> bool {
-        self.shipping.as_ref().is_some_and(Shipping::is_awaited)
+        self.shipping.as_ref().is_some_and(|(shipping, _)| shipping.is_awaited())
+    }
+
+    pub fn is_long_awaited(&self) -> bool {
+        self.is_awaited() && self.shipping.as_ref().is_some_and(|(_, began)| began.elapsed() > LONG_WAIT)
     }
 
     /// A store sends and prunes nothing until it has heard from its members, or while it is fenced or unconfirmed.
@@ -87,7 +98,8 @@ impl Archiving {
             self.shipping = None;
         } else if self.shipping.is_none() {
             let (store, term) = (self.store.clone(), self.before.term.max(1));
-            self.shipping = Some(shipper.ship(store, term, history.incarnation().0, history.is_first()));
+            let shipping = shipper.ship(store, term, history.incarnation().0, history.is_first());
+            self.shipping = Some((shipping, Instant::now()));
         }
     }
 }

@@ -101,6 +101,10 @@ impl Storage for Rows {
         self.0.room_bytes()
     }
 
+    fn is_upgraded(&self) -> bool {
+        self.0.has_latest_format()
+    }
+
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
         self.0.try_vacant_until(from).unwrap_or_else(unwind).map_err(|miss| Box::new(|| miss.fetch()) as _)
     }

@@ -42,6 +42,7 @@ pub(crate) struct EventLoop {
     stop_by_us: Option<u64>,
     is_handing_over: bool,
     is_supplanted: bool,
+    waits_for_archive: bool,
     step_aside_at_us: u64,
     /// The other copy that leads.
     leader: Option<u64>,
@@ -68,6 +69,7 @@ impl EventLoop {
             stop_by_us: None,
             is_handing_over: false,
             is_supplanted: false,
+            waits_for_archive: false,
             step_aside_at_us: 0,
             leader: None,
             refusal: None,
@@ -118,6 +120,10 @@ impl EventLoop {
         }
         self.running.iter_mut().for_each(Running::flush);
         self.review_refusal();
+        let waits = self.running.as_ref().is_some_and(Running::waits_for_archive);
+        if std::mem::replace(&mut self.waits_for_archive, waits) != waits && self.running.is_some() {
+            self.review_role(true);
+        }
         Ok(())
     }
 
@@ -276,12 +282,14 @@ impl EventLoop {
     }
 
     /// Another machine may have this kernel's place, and then no peer would ever take what this one confirmed.
-    fn review_role(&mut self, has_booted: bool) {
+    fn review_role(&mut self, has_changed: bool) {
         let why = "the governors have admitted another key for this kernel; unless another machine has taken its place, run \
             `vatkeep key rotate`, and have them admit `vatkeep member card`";
         let is_supplanted = self.shared.roster.is_supplanted();
-        if std::mem::replace(&mut self.is_supplanted, is_supplanted) != is_supplanted || has_booted {
-            self.port.set_role(if is_supplanted { Role::Unavailable(why.into()) } else { Role::Serving });
+        if std::mem::replace(&mut self.is_supplanted, is_supplanted) != is_supplanted || has_changed {
+            let wait = "the kernel is waiting until its archive could restore this start";
+            let why = is_supplanted.then_some(why).or(self.waits_for_archive.then_some(wait));
+            self.port.set_role(why.map_or(Role::Serving, |why| Role::Unavailable(why.into())));
         }
     }
 

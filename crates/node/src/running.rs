@@ -41,7 +41,7 @@ const SLICE_PER_LOOK: u64 = 3;
 const QUEUEING_SLICE_US: (u64, u64) = (200, 4000);
 /// Beside a longer sync, waking another thread for it costs little.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
-const ARCHIVE_LOOK_US: u64 = 20_000;
+const ARCHIVE_LOOK_US: u64 = 5_000;
 
 pub(crate) struct Running {
     shared: Arc<Shared>,
@@ -185,6 +185,11 @@ impl Running {
         self.engine.set_roster(&self.shared.members().others(self.shared.config.id));
         self.engine.set_hidden(crate::offers::is_hidden(&self.shared));
         self.sockets.close_withdrawn(&mut self.engine);
+    }
+
+    /// Whether it has for so long that requests had better be refused.
+    pub fn waits_for_archive(&self) -> bool {
+        self.withheld.is_some() && self.archiving.is_long_awaited()
     }
 
     pub fn checkpointed(&mut self) {

@@ -15,7 +15,7 @@ mod stats;
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 pub use archiving::{Lineage, set_archived, stamp};
@@ -64,8 +64,6 @@ struct Shared {
     copied: AtomicBool,
     /// `state` has a former identity, or a format's number that would let an earlier program try to read the log.
     is_outdated: AtomicBool,
-    /// What `state` is saved with.
-    format: AtomicU32,
     confirmed: AtomicU64,
     reserve: Reserve,
     space_low: AtomicBool,
@@ -107,6 +105,7 @@ impl Store {
         let log = Log::open(disk.clone(), options, base, header.log_start, header.first_frame(), reach)?;
         let least_format = if (options.may_raise_format)() { FORMAT_VERSION } else { crate::SHARED_FORMAT };
         let format = saved.as_ref().map_or(least_format, |saved| saved.version.max(least_format));
+        version.pages.format.store(format, Relaxed);
         let is_outdated = saved.is_some_and(|saved| saved.version < format)
             || state.as_ref().is_some_and(|state| !copied && state.identity != identity);
         let state = match state {
@@ -133,7 +132,6 @@ impl Store {
             merge_at_us: 0.into(),
             copied: copied.into(),
             is_outdated: is_outdated.into(),
-            format: format.into(),
             confirmed: 0.into(),
             state: Mutex::new((twin, state)),
             state_file,
@@ -225,7 +223,7 @@ impl Store {
     pub fn sync_as(&self, is_only_copy: bool) -> Result<u64> {
         self.guard(|| {
             let is_raised = (self.0.options.may_raise_format)()
-                && self.0.format.swap(FORMAT_VERSION, Relaxed) < FORMAT_VERSION;
+                && self.0.pages.format.swap(FORMAT_VERSION, Relaxed) < FORMAT_VERSION;
             if self.0.is_outdated.swap(false, Relaxed) || is_raised {
                 self.change_state(|_| {})?;
             }
@@ -273,7 +271,7 @@ impl Store {
     fn change_state(&self, change: impl FnOnce(&mut State)) -> Result<()> {
         let (twin, state) = &mut *self.0.state.lock();
         change(state);
-        self.guard(|| twin.save(self.0.format.load(Relaxed), state))?;
+        self.guard(|| twin.save(self.0.pages.format.load(Relaxed), state))?;
         self.0.copied.store(state.identity != self.0.identity, Relaxed);
         Ok(())
     }

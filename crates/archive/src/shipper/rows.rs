@@ -61,6 +61,7 @@ pub(super) fn send(uplink: Arc<Uplink>, base: &Base, first: u64) -> mpsc::Receiv
 fn read(uplink: &Uplink, from: Vec<u8>, after: u64, is_log_idle: bool) -> Option<(Rows, Option<Vec<u8>>)> {
     let (store, tuning) = (&uplink.tenure.store, uplink.tenure.shared.tuning);
     while store.snapshot().position().index < after {
+        uplink.tenure.note_progress();
         (uplink.tenure.pause(tuning.gap) && uplink.ended.get().is_none()).then_some(())?;
     }
     let read = || {

@@ -74,9 +74,14 @@ pub(super) fn record_of(entry: Entry) -> Bytes {
 
 impl Stream {
     fn begin(tenure: &Arc<Tenure>, may_go_on: bool) -> Result<Self> {
-        let (mut glance, store) = (Glance::at(&(tenure.shared.connect)()?)?, &tenure.store);
+        let glance = (tenure.shared.connect)().and_then(|archive| Glance::at(&archive));
+        let (mut glance, store) = (glance.inspect_err(|_| tenure.stop_awaiting())?, &tenure.store);
         let lineage = store.lineage()?;
-        let Survey { earlier, age, ended, .. } = Survey::of(&mut glance, tenure, &lineage)?;
+        let Survey { earlier, age, ended, has_points, .. } = Survey::of(&mut glance, tenure, &lineage)?;
+        // A new archive promises nothing before its first pass, and no restore can take it for whole.
+        if !has_points {
+            tenure.stop_awaiting();
+        }
         let (index, base, next_base) = match earlier.filter(|_| may_go_on) {
             Some(head) => (head.last().index, head.base, head.next_base),
             None => {
@@ -164,6 +169,11 @@ impl Stream {
                 let is_quick = began.elapsed() <= tuning.quick;
                 self.doublings = if is_quick { MOST_PIECE_DOUBLINGS.min(self.doublings + 1) } else { 0 };
                 let is_behind = has_more || self.index < goal;
+                if self.head.base.is_some() && !is_behind {
+                    tenure.stop_awaiting();
+                } else if is_behind || has_rows || self.number == 1 {
+                    tenure.note_progress();
+                }
                 let gap = if self.head.base.is_some() { tuning.gap } else { tuning.tick };
                 tenure.pause(if is_behind { Duration::ZERO } else { gap.saturating_sub(began.elapsed()) });
             } else if is_last {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    sync::atomic::Ordering::Relaxed,
     thread::{self, ScopedJoinHandle},
 };
 
@@ -28,7 +29,7 @@ const GUESSED_PIECES: u64 = 4;
 /// A stream's start, and its last piece.
 type Ends = (Start, Piece);
 
-/// What one round of requests tells, all made at once, since the kernel is already confirming work.
+/// What one round of requests tells, all made at once, since the kernel waits.
 pub(super) struct Glance {
     pub archive: Archive,
     pub streams: Vec<StreamId>,
@@ -78,6 +79,8 @@ pub(super) struct Survey {
     /// The last piece of the newest stream that suits, or of an older one if only that has a whole base.
     pub earlier: Option<Head>,
     pub age: u64,
+    /// Whether the archive may have a point that can be restored, of whatever history.
+    pub has_points: bool,
     /// See [`Start::ended`].
     pub ended: Option<BTreeMap<StreamId, u64>>,
     /// Whether a stream of this incarnation has given `ended`.
@@ -87,6 +90,9 @@ pub(super) struct Survey {
 impl Survey {
     pub fn of(glance: &mut Glance, tenure: &Tenure, lineage: &Lineage) -> Result<Self> {
         let (Glance { archive, streams, noted }, mut survey) = (glance, Self::default());
+        if *tenure.failed_searches.lock() == 0 {
+            tenure.note_progress();
+        }
         if let Some((_, (start, piece))) = noted.take_if(|(its, _)| streams.last() == Some(its)) {
             survey.take(tenure, lineage, start, Some(piece))?;
         }
@@ -95,6 +101,7 @@ impl Survey {
             found.inspect_err(|_| *tenure.failed_searches.lock() += 1)?;
             *tenure.failed_searches.lock() = 0;
         }
+        survey.has_points |= streams.len() > TRIED_STREAMS;
         survey.ended.iter_mut().for_each(|ended| ended.retain(|stream, _| streams.first() <= Some(stream)));
         Ok(survey)
     }
@@ -109,13 +116,15 @@ impl Survey {
     ) -> Result<()> {
         let tried = if self.has_base() { 0 } else { TRIED_STREAMS };
         let (archive, mut ends) = (archive.clone(), BTreeMap::new());
-        let newest = streams.iter().copied().rev().enumerate().inspect(|_| tenure.begin_search_step());
+        let newest = streams.iter().copied().rev().enumerate();
         let read = move |(nth, stream)| (nth + 1, stream, outline(&archive, stream, nth < tried));
         let width = STREAMS_AT_ONCE.div_ceil(4_usize.saturating_pow(*tenure.failed_searches.lock()));
         for (taken, stream, outline) in in_order(newest, || width, read) {
             let (start, last, piece) = outline?;
-            // Sending what the search has led to is its last step.
-            tenure.begin_search_step();
+            // A search that keeps failing at one stream gets no further.
+            if tenure.searched.fetch_max(taken, Relaxed) < taken {
+                tenure.note_progress();
+            }
             ends.extend(last.filter(|_| !tenure.is_first).map(|last| (stream, last)));
             start.map_or(Ok(()), |start| self.take(tenure, lineage, start, piece))?;
             if self.is_done(taken >= TRIED_STREAMS.min(streams.len())) {
@@ -130,6 +139,7 @@ impl Survey {
     fn take(&mut self, tenure: &Tenure, lineage: &Lineage, start: Start, piece: Option<Piece>) -> Result<()> {
         if let Some(piece) = piece.filter(|_| !self.has_base()) {
             self.age = self.age.max(piece.age);
+            self.has_points |= piece.head.base.is_some();
             if leads_through(&tenure.store, lineage, &start, &piece)?
                 && (piece.head.base.is_some() || self.earlier.is_none())
             {

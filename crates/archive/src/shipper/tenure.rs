@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicUsize},
     time::{Duration, Instant},
 };
 
@@ -20,12 +20,10 @@ use crate::{
 const LOSS_ALARM_LIFE: Duration = Duration::from_secs(3600);
 /// In milliseconds. No other copy takes the lead and confirms an entry sooner than this after it was written.
 const LEAST_LULL: u64 = 300;
-/// How much work is confirmed before a search is waited for. An archive that has not answered by then is not waited for.
-const HEAD_START: Duration = Duration::from_millis(1500);
-/// For each step of that search, which is at most five requests in a row.
+/// An archive that has not answered a start's first round of requests by then is not waited for.
+const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
+/// For each later step towards restoring the start, which is at most five requests in a row.
 const STEP_PATIENCE: Duration = Duration::from_secs(6);
-/// For all its steps together.
-const LONGEST_WAIT: Duration = Duration::from_millis(9500);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Job {
@@ -42,6 +40,8 @@ pub(super) struct Tenure {
     pub is_first: bool,
     /// How many searches in a row have failed.
     pub failed_searches: Mutex<u32>,
+    /// The most streams that a search has read.
+    pub searched: AtomicUsize,
     term: u64,
     began: Instant,
     state: Mutex<State>,
@@ -64,6 +64,7 @@ struct State {
     baseless: Option<(Instant, u64)>,
     troubles: BTreeMap<Job, String>,
     loss: Option<(Instant, String)>,
+    /// Until the archive can restore this tenure: when it is given up, unless it has got further by then.
     awaited_until: Option<Instant>,
     has_ended: bool,
     is_sent: bool,
@@ -89,7 +90,7 @@ impl Tenure {
             baseless: None,
             troubles: BTreeMap::new(),
             loss: None,
-            awaited_until: None,
+            awaited_until: Some(Instant::now() + FIRST_PATIENCE),
             has_ended: false,
             is_sent: false,
         });
@@ -99,6 +100,7 @@ impl Tenure {
             incarnation,
             is_first,
             failed_searches: Mutex::new(0),
+            searched: AtomicUsize::new(0),
             term,
             began: Instant::now(),
             state,
@@ -146,17 +148,18 @@ impl Tenure {
         *first_age + elapsed
     }
 
-    /// The first piece needs more requests than it usually does.
-    pub fn begin_search_step(&self) {
-        let (state, now) = (&mut *self.state.lock(), Instant::now());
-        if now < state.awaited_until.unwrap_or(self.began + HEAD_START) {
-            state.awaited_until = Some((now + STEP_PATIENCE).min(self.began + HEAD_START + LONGEST_WAIT));
-        }
+    /// The archive is a step nearer to restoring this tenure, or it is not the archive that holds things up.
+    pub fn note_progress(&self) {
+        let state = &mut *self.state.lock();
+        state.awaited_until = state.is_awaited().then(|| Instant::now() + STEP_PATIENCE);
+    }
+
+    pub fn stop_awaiting(&self) {
+        self.state.lock().awaited_until = None;
     }
 
     pub fn is_awaited(&self) -> bool {
-        let until = self.state.lock().awaited_until;
-        until.is_some_and(|until| (self.began + HEAD_START..until).contains(&Instant::now()))
+        self.state.lock().is_awaited()
     }
 
     pub fn leaps(&self) -> Vec<RangeInclusive<Time>> {
@@ -182,7 +185,6 @@ impl Tenure {
         let since = state.lacking_since().unwrap_or_else(Instant::now);
         state.baseless =
             head.next_base.as_ref().filter(|_| head.base.is_none()).map(|next| (since, next.rows.bytes));
-        state.awaited_until.take_if(|_| head.base.is_some());
         while let Some((sent, _)) = state.unsent.pop_front_if(|(it, _)| it.index <= head.last().index) {
             state.lulls.remove(&sent.at);
         }
@@ -192,8 +194,7 @@ impl Tenure {
     }
 
     pub fn note_trouble(&self, job: Job, error: Option<&anyhow::Error>) {
-        let State { troubles, awaited_until, .. } = &mut *self.state.lock();
-        awaited_until.take_if(|_| error.is_some());
+        let troubles = &mut self.state.lock().troubles;
         match error.map(|error| format!("{error:#}")) {
             Some(text) if troubles.insert(job, text.clone()).is_none() => {
                 tracing::error!("the archive: {text}")
@@ -218,6 +219,11 @@ impl Tenure {
             (Some((Job::Log | Job::Start | Job::Rows, why)), _) => {
                 Some(format!("{behind}, and cannot be written: {why}"))
             }
+            (_, Some((_, bytes))) if lag >= self.shared.tuning.late && state.is_awaited() => Some(format!(
+                "needs all the store's rows again, and has {} MiB so far. Nothing is confirmed until it has them; to serve \
+                 at once, restart after `vatkeep archive set` with a new place",
+                bytes >> 20
+            )),
             (_, Some((_, bytes))) if lag >= self.shared.tuning.late => {
                 Some(format!("{behind} until it has all the store's rows; it has {} MiB so far", bytes >> 20))
             }
@@ -260,6 +266,10 @@ impl Tenure {
 }
 
 impl State {
+    fn is_awaited(&self) -> bool {
+        self.awaited_until.is_some_and(|until| Instant::now() < until)
+    }
+
     fn lacking_since(&self) -> Option<Instant> {
         self.baseless.map(|(since, _)| since).or(self.unsent.front().map(|(_, since)| *since))
     }

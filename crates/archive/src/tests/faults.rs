@@ -1,6 +1,6 @@
 //! Stores that answer wrongly, or have lost something.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use super::*;
 
@@ -184,19 +184,52 @@ fn a_point_says_when_work_from_before_its_time_may_have_been_dated_later() {
 }
 
 #[test]
-#[should_panic(expected = "the restored rows differ")]
-fn known_issue_work_is_confirmed_while_the_archive_lacks_the_rows_to_restore_it() {
-    let (site, disk) = (Site::new(), SimDisk::new(1));
+fn a_start_that_must_send_its_rows_again_is_awaited_for_as_long_as_that_takes() {
+    let (mut site, disk) = (Site::new(), SimDisk::new(1));
     site.boot(&disk, 1).work(10).catch_up().stop();
     // More than the log keeps, so the next start sends the rows again.
     site.while_away(|| site.boot(&disk, 1).work(3000).stop());
-    let bucket = s3::serve(&site, |request| {
-        (request.starts_with("PUT") && request.contains("/rows/")).then(|| (403, Vec::new()))
+    (site.tuning.quick, site.tuning.rows_bytes) = (Duration::ZERO, 1024);
+    let (began, is_refusing) = (Instant::now(), Arc::new(AtomicBool::new(true)));
+    let refuses = is_refusing.clone();
+    let bucket = s3::serve(&site, move |request| {
+        (request.starts_with("PUT") && request.contains("/rows/")).then_some(())?;
+        // In all, longer than any one step is waited for.
+        if !refuses.load(Relaxed) && began.elapsed() < Duration::from_secs(7) {
+            std::thread::sleep(Duration::from_millis(900));
+        }
+        s3::error(403).filter(|_| refuses.load(Relaxed))
     });
+    let bucket = bucket.noting_its_end_in(site.home.path().join("end"));
     let mut kernel = site.boot_with(&disk, 1, move || Ok(bucket.clone()));
     kernel.work(5).await_alarm("cannot be written");
-    assert!(!kernel.shipping.as_ref().unwrap().is_awaited());
+    assert!(kernel.is_awaited());
+    is_refusing.store(false, Relaxed);
+    kernel.await_alarm("Nothing is confirmed");
+    eventually("it confirmed", || !kernel.is_awaited());
     site.assert_has(Time::LATEST, None, &kernel.rows);
+}
+
+#[test]
+fn a_start_is_awaited_until_the_archive_has_the_backlog_but_not_by_one_that_is_new_or_away() {
+    let (mut site, disk) = (Site::new(), SimDisk::new(1));
+    site.tuning.piece_bytes = 256;
+    let bucket = s3::serve(&site, |request| s3::error(403).filter(|_| request.contains("/rows/")));
+    let kernel = &mut site.boot_with(&disk, 1, move || Ok(bucket.clone()));
+    kernel.work(5).await_alarm("cannot be written");
+    assert!(!kernel.is_awaited());
+    kernel.stop();
+    site.boot(&disk, 1).catch_up().stop();
+    site.while_away(|| {
+        let mut kernel = site.boot(&disk, 1);
+        kernel.work(100).await_alarm("cannot be written");
+        assert!(!kernel.is_awaited());
+        kernel.stop();
+    });
+    let kernel = site.boot(&disk, 1);
+    eventually("it confirmed", || !kernel.is_awaited());
+    site.assert_has(Time::LATEST, None, &kernel.rows);
+    assert!(!kernel.has_sent_rows());
 }
 
 #[test]

@@ -317,10 +317,15 @@ async fn a_start_that_must_search_the_archive_stops_confirming_but_not_for_good(
     };
     // On a busy machine the archive may seem too slow to be waited for.
     for _ in 0..5 {
-        let _running = shop.run(&at).await;
-        if crate::harness::eventually_within(5, async || !is_confirmed().await).await {
+        let (_running, has_served) = (shop.start(&at), std::cell::Cell::new(false));
+        let says_so = async || {
+            has_served.set(is_confirmed().await);
+            has_served.get() || at.run("check").await.out.contains("waiting until its archive")
+        };
+        eventually("it served, or said why not", says_so).await;
+        if !has_served.get() {
             return eventually("it went on without the archive", is_confirmed).await;
         }
     }
-    panic!("it confirmed 5 s of work that the archive lacks");
+    panic!("it confirmed work that the archive lacks");
 }

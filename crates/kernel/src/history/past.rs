@@ -10,7 +10,7 @@ use crate::{
     ClientValue, Refusal,
     admin::Mode,
     secrets::{Purpose, Secrets},
-    state::{Identity, Import, ObjectId, PairId, PromiseId, VatId},
+    state::{Identity, ObjectId, Origin, PairId, PromiseId, VatId},
 };
 
 #[derive(Clone, Copy)]
@@ -103,14 +103,28 @@ impl<'a> Past<'a> {
 }
 
 impl Identity {
-    /// An import goes by its name, since it gets another local ID if it is dropped and comes again.
-    pub fn fingerprint(&self, vat: VatId, local_id: u64, import: Option<Import>) -> u64 {
+    pub fn origin(&self, name: vatkeep_wire::Name, generation: u32) -> Origin {
+        let mut hasher = self.signer(Purpose::Origin);
+        hasher.write(&name.home.0);
+        [name.incarnation.0, name.number, generation.into()]
+            .map(u64::to_le_bytes)
+            .iter()
+            .for_each(|it| hasher.write(it));
+        hasher.write(&name.tag.0);
+        Origin::Name(hasher.finish128().as_bytes())
+    }
+
+    pub fn fingerprint(&self, vat: VatId, origin: Origin) -> u64 {
         let mut hasher = self.signer(Purpose::Fingerprint);
         hasher.write_u32(vat.0.to_le());
-        hasher.write_u64(import.map_or(local_id, |import| import.export.number).to_le());
-        if let Some(Import { pair, export, .. }) = import {
-            hasher.write_u32(pair.0.to_le());
-            hasher.write(&export.tag.0);
+        match origin {
+            Origin::Name(digest) => hasher.write(&digest),
+            Origin::Id(id) => hasher.write_u64(id.0.to_le()),
+            Origin::Pair(pair, export) => {
+                hasher.write_u64(export.number.to_le());
+                hasher.write_u32(pair.0.to_le());
+                hasher.write(&export.tag.0);
+            }
         }
         hasher.finish()
     }

@@ -15,6 +15,7 @@ mod handshake;
 mod inbound;
 mod mail;
 mod needs;
+mod origins;
 mod outbound;
 mod outbox;
 mod passing;
@@ -124,6 +125,8 @@ pub(crate) struct Pair {
     has_calls_by_name: bool,
     /// The number of the last of our claims that the peer has answered since boot.
     last_claim_answered: u64,
+    /// See [`SavedPair::generation`].
+    generation: Option<u32>,
     /// An acknowledgement that has not been saved yet.
     heard: Option<Ack>,
     awaits_trim: bool,
@@ -154,6 +157,7 @@ impl Pair {
             has_messages: false,
             has_calls_by_name: false,
             last_claim_answered: 0,
+            generation: None,
             row,
             link: None,
             changed: false,
@@ -366,9 +370,9 @@ impl PairStep<'_> {
     fn load_peers(&mut self) {
         let peers = &mut self.peers;
         peers.by_id.extend(self.history.members().known().map(|id| (id, Peer::default())));
-        self.db.pairs.slice(&PairId(0), usize::MAX, |id, SavedPair { row, given }| {
+        self.db.pairs.slice(&PairId(0), usize::MAX, |id, SavedPair { row, given, generation }| {
             self.mail.kernel.extend(given.clone().map(|given| ToKernel::Given(row.peer, given)));
-            let mut pair = Pair::new(row.clone(), &mut peers.by_id);
+            let mut pair = Pair { generation: *generation, ..Pair::new(row.clone(), &mut peers.by_id) };
             // If the disk was rolled back, a history that it has lost may have sent any of them. For a pair that has
             // never been met, see `doubt_rumours`.
             if std::mem::take(&mut pair.row.open) || row.standing == Standing::Live {
@@ -450,10 +454,11 @@ impl PairStep<'_> {
     }
 
     fn new_pair(&mut self, peer: KernelId, incarnation: Incarnation, standing: Standing) -> PairId {
+        let generation = self.next_generation(Party { id: peer, incarnation });
         if let Some(id) = self.peers.find(Party { id: peer, incarnation: WHOEVER_ANSWERS }) {
             self.peers.by_id[&peer].rumoured.retain(|other| *other != id);
-            let row = &mut self.pair_mut(id).row;
-            (row.incarnation, row.standing) = (incarnation, standing);
+            let pair = self.pair_mut(id);
+            (pair.row.incarnation, pair.row.standing, pair.generation) = (incarnation, standing, generation);
             return id;
         }
         let id = PairId(self.peers.pairs.len() as u32);
@@ -478,7 +483,7 @@ impl PairStep<'_> {
             overdrafts: Vec::new(),
         };
         self.peers.pairs.push(Pair::new(row, &mut self.peers.by_id));
-        self.pair_mut(id);
+        self.pair_mut(id).generation = generation;
         id
     }
 
@@ -495,7 +500,7 @@ impl PairStep<'_> {
                 link.sealed = Some((pair.row.sent, self.history.mark(link.branch, (position, nonce))));
                 link.given.note(position, nonce);
             }
-            let mut saved = SavedPair { row: pair.row.clone(), given: None };
+            let mut saved = SavedPair { row: pair.row.clone(), given: None, generation: pair.generation };
             let mut before = self.db.pairs.get_mut(&id);
             if let Some(link) = &pair.link {
                 let spare = before.as_mut().and_then(|before| before.given.take());

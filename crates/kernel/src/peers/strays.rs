@@ -6,10 +6,10 @@
 //! believed becomes an import again, under the same ID, if its name comes again once the home is.
 
 use vatkeep_abi::Code;
-use vatkeep_wire::{Export, Name, trace::Party};
+use vatkeep_wire::{Export, Name};
 
 use super::PairStep;
-use crate::state::{Import, Kind, ObjectId, PairId, Standing, Stray};
+use crate::state::{Kind, ObjectId, PairId, Standing, Stray};
 
 impl PairStep<'_> {
     pub(crate) fn import_name(&self, pair: PairId, Export { number, tag }: Export) -> Name {
@@ -44,17 +44,11 @@ impl PairStep<'_> {
     pub(super) fn stray(&mut self, name: Name, code: Code) -> ObjectId {
         self.find_stray(name).map(|(id, _)| id).unwrap_or_else(|| {
             let id = self.new_object(Kind::Broken(code));
-            self.graph.object_mut(id).former = self.last_import_of(name).map(Box::new);
-            self.list_stray(id, Stray { name, is_refuted: false });
+            let origin = self.origin_of_stray(name, code);
+            self.graph.object_mut(id).origin = origin.map(Box::new);
+            self.list_stray(id, Stray { name, is_refuted: false, has_origin: origin.is_some() });
             id
         })
-    }
-
-    /// What the name was last imported as, if it can have been.
-    fn last_import_of(&self, Name { home, incarnation, number, tag }: Name) -> Option<Import> {
-        let place =
-            self.peers.pairs.iter().rposition(|pair| pair.party() == Party { id: home, incarnation })?;
-        Some(Import { pair: PairId(place as u32), export: Export { number, tag }, gone: None })
     }
 
     /// Takes an import out of its table, and makes it a stray. Its pair has ended, or its home does not know it.
@@ -66,12 +60,16 @@ impl PairStep<'_> {
         };
         let code = self.breakage(id).unwrap_or(cause);
         let object = self.graph.object_mut(id);
-        object.former = object.import().map(Box::new);
+        object.origin = object.origin().map(Box::new);
         object.kind = Kind::Broken(code);
         self.fire_watches(id, code);
         self.list_stray(
             id,
-            Stray { name: self.import_name(pair, export), is_refuted: !self.peers[pair].has_ended() },
+            Stray {
+                name: self.import_name(pair, export),
+                is_refuted: !self.peers[pair].has_ended(),
+                has_origin: true,
+            },
         );
         Some(id)
     }
@@ -84,10 +82,13 @@ impl PairStep<'_> {
 
     /// Nothing holds this broken object any more.
     pub(crate) fn forget_stray(&mut self, id: ObjectId) {
-        if let Some(Stray { name, .. }) = self.db.stray_names.remove(&id)
+        if let Some(Stray { name, is_refuted, has_origin }) = self.db.stray_names.remove(&id)
             && self.db.strays.get(&name) == Some(&id)
         {
             self.db.strays.remove(&name);
+            if !has_origin && !is_refuted {
+                self.keep_stray_id(name, id);
+            }
         }
     }
 }

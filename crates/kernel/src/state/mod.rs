@@ -316,6 +316,8 @@ tables! {
     65 watched: PairId => (), ordered false;
     /// Only release 0.6 stored these, and nothing reads them.
     72 versions: PairId => u8, ordered false;
+    /// The IDs that strays of 0.7 had, by which vats may still know them.
+    77 stray_ids: vatkeep_wire::Name => ObjectId, ordered false;
 }
 
 tables! {

@@ -118,6 +118,11 @@ impl Deref for Backing {
 }
 
 impl Backing {
+    /// Until then, nothing may be stored that the last release would misread.
+    pub fn is_upgraded(&self) -> bool {
+        self.storage.borrow().is_upgraded()
+    }
+
     pub fn new(storage: Box<dyn Storage>, checkpointed: u32, seed: u64) -> Rc<Self> {
         Rc::new(Self {
             books: Books {

@@ -142,6 +142,11 @@ impl Reader {
         self.view.borrow().source.pages.room_bytes.load(Relaxed)
     }
 
+    /// See [`crate::Options::may_raise_format`].
+    pub fn has_latest_format(&self) -> bool {
+        self.view.borrow().source.pages.format.load(Relaxed) >= crate::FORMAT_VERSION
+    }
+
     pub fn share(&self) -> SharedView {
         SharedView { version: self.view.borrow().version.clone(), latest: self.latest.clone() }
     }

@@ -37,6 +37,8 @@ pub(crate) struct Pages {
     pub passed_lately: AtomicU64,
     /// See [`crate::Reader::room_bytes`].
     pub room_bytes: AtomicU64,
+    /// The store's, as its `state` has it or is about to.
+    pub format: std::sync::atomic::AtomicU32,
 }
 
 impl Pages {
@@ -48,6 +50,7 @@ impl Pages {
             cache_bytes,
             zones,
             room_bytes: u64::MAX.into(),
+            format: 0.into(),
             waits: 0.into(),
             waited_us: 0.into(),
             fetches: 0.into(),

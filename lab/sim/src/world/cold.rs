@@ -143,6 +143,10 @@ impl Storage for ColdRows {
         self.0.room_bytes()
     }
 
+    fn is_upgraded(&self) -> bool {
+        self.0.is_upgraded()
+    }
+
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
         let end = self.0.try_vacant_until(from)?;
         if self.1.lock().is_cold(&end) { Err(self.1.fetch(vec![end])) } else { Ok(end) }

@@ -28,6 +28,10 @@ impl Storage for Rows {
         self.0.room_bytes()
     }
 
+    fn is_upgraded(&self) -> bool {
+        self.0.has_latest_format()
+    }
+
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {
         let end = self.0.try_vacant_until(from).unwrap_or_else(|error| panic::resume_unwind(Box::new(error)));
         end.map_err(|miss| Box::new(|| miss.fetch()) as _)

@@ -57,8 +57,13 @@ fn a_broken_reference_that_is_dropped_and_comes_again_has_its_old_fingerprint() 
 }
 
 #[test]
-#[should_panic = "it has another fingerprint"]
-fn known_issue_a_reference_that_came_before_its_home_was_listed_gets_another_fingerprint() {
+fn a_reference_that_came_before_its_home_was_listed_keeps_its_fingerprint() {
+    for is_dropped in [false, true] {
+        keeps_its_fingerprint(is_dropped);
+    }
+}
+
+fn keeps_its_fingerprint(is_dropped: bool) {
     let (mut world, [home, holder, giver]) = World::of(1);
     world.leave_off_roster(holder.kernel, Some(home.kernel));
     let (object, root) = (world.share_object(home, giver), world.introduce(holder, giver));
@@ -66,10 +71,51 @@ fn known_issue_a_reference_that_came_before_its_home_was_listed_gets_another_fin
     world.run_for_ms(1000);
     let before = fingerprint(&mut world, holder, object);
 
+    if is_dropped {
+        world.forget(holder, object);
+        world.run_for_ms(1000);
+    }
     world.leave_off_roster(holder.kernel, None);
     give(&mut world, giver, root, object);
     world.run_for_ms(1000);
 
     assert_eq!(ping(&mut world, holder, object), FULFILLED);
     assert_eq!(fingerprint(&mut world, holder, object), before, "it has another fingerprint");
+
+    world.forget(holder, object);
+    world.run_for_ms(1000);
+    world.lose_power_and_recover(holder.kernel);
+    give(&mut world, giver, root, object);
+    world.run_for_ms(5000);
+    assert_eq!(fingerprint(&mut world, holder, object), before, "it has another fingerprint");
+}
+
+#[test]
+fn fingerprints_that_were_given_by_the_rules_of_0_7_last() {
+    thread_local!(static IS_UPGRADED: std::cell::Cell<bool> = false.into());
+    let mut setup = Setup::default();
+    setup.store.may_raise_format = || IS_UPGRADED.get();
+    let (mut world, [home, holder, giver]) = World::with_setup(1, setup);
+    world.leave_off_roster(holder.kernel, Some(home.kernel));
+    let objects = [home, home, giver].map(|at| match at.kernel == giver.kernel {
+        true => create(&mut world, giver),
+        false => world.share_object(at, giver),
+    });
+    let root = world.introduce(holder, giver);
+    let give_all = |world: &mut World| {
+        objects.iter().for_each(|&object| _ = give(world, giver, root, object));
+        world.run_for_ms(5000);
+        objects.map(|object| fingerprint(world, holder, object))
+    };
+    let before = give_all(&mut world);
+
+    IS_UPGRADED.set(true);
+    world.lose_power_and_recover(holder.kernel);
+    world.forget(holder, objects[0]);
+    world.run_for_ms(1000);
+    world.leave_off_roster(holder.kernel, None);
+    assert_eq!(give_all(&mut world), before);
+    objects.iter().for_each(|&object| world.forget(holder, object));
+    world.run_for_ms(1000);
+    assert_eq!(give_all(&mut world), before);
 }

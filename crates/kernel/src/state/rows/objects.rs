@@ -52,21 +52,34 @@ pub(crate) struct Object {
     pub born: u32,
     watched: bool,
     pub kind: Kind,
-    /// What a [stray](Stray) was as an import, for its fingerprint. Rows of 0.7 end before it.
+    /// Rows of 0.7 end before it.
     #[serde(deserialize_with = "super::unless_ended", skip_serializing_if = "Option::is_none")]
-    pub former: Option<Box<Import>>,
+    pub origin: Option<Box<Origin>>,
+}
+
+/// What a reference to another kernel's object has its fingerprints from, since it gets another local ID if it is
+/// dropped and comes again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// A digest of its name, and of how often this kernel has lost all ties to its home's incarnation.
+    Name([u8; 16]),
+    /// In a pair that 0.7 made, or may have.
+    Pair(PairId, Export),
+    /// The local ID that 0.7 gave it as a [stray](Stray).
+    Id(ObjectId),
 }
 
 impl Object {
     pub fn new(born: u32, kind: Kind) -> Self {
-        Self { holds: Holds::default(), exports: 0, born, watched: false, kind, former: None }
+        Self { holds: Holds::default(), exports: 0, born, watched: false, kind, origin: None }
     }
 
-    /// The import that it is, or was until it broke.
-    pub fn import(&self) -> Option<Import> {
+    pub fn origin(&self) -> Option<Origin> {
         match self.kind {
-            Kind::Import(import) => Some(import),
-            _ => self.former.as_deref().copied(),
+            Kind::Import(Import { pair, export, .. }) if self.origin.is_none() => {
+                Some(Origin::Pair(pair, export))
+            }
+            _ => self.origin.as_deref().copied(),
         }
     }
 }
@@ -138,6 +151,9 @@ pub(crate) struct Stray {
     pub name: Name,
     /// Its home has shown that it names nothing, so there is no use in claiming it again.
     pub is_refuted: bool,
+    /// Its object has one. Rows of 0.7 end before this.
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub has_origin: bool,
 }
 
 key_via!(Name, |name: Name| (name.home, name.incarnation.0, name.number, name.tag.0), |(

@@ -102,6 +102,9 @@ pub(crate) struct SavedPair {
     /// While it is connected, the marks that it was given since the peer was last heard. Rows before format 5 end without it.
     #[serde(deserialize_with = "super::unless_ended")]
     pub given: Option<Given>,
+    /// How many earlier pairs with its party have ended. With none given, its imports go by the pair, as in 0.7.
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub generation: Option<u32>,
 }
 
 /// What a pair can drain in time.

@@ -11,7 +11,7 @@ use crate::{
     policy::{Class, Cost, Queue},
     secrets::Dice,
     state::{
-        AlarmKind, Cold, Identity, Import, Kind, Load, MapKey, Message, Object, ObjectId, PairId, PromiseId,
+        AlarmKind, Cold, Identity, Kind, Load, MapKey, Message, Object, ObjectId, Origin, PairId, PromiseId,
         PromiseState, Scope, VatId,
     },
     vats::VatStep,
@@ -44,8 +44,8 @@ pub(super) trait Ground {
 
     /// The crank must have been given the object.
     fn kind(&mut self, id: ObjectId) -> Result<&Kind, Cold>;
-    /// The import that such an object is, or was until it broke.
-    fn import(&mut self, id: ObjectId) -> Result<Option<Import>, Cold>;
+    /// Of such an object, if it is another kernel's.
+    fn origin(&mut self, id: ObjectId) -> Result<Option<Origin>, Cold>;
     fn promise(&mut self, id: PromiseId) -> Result<Option<&PromiseState>, Cold>;
     fn map_entry(&mut self, key: &MapKey) -> Result<Option<&Message>, Cold>;
     /// Shows `visit` each key of a map from `from` on, until it returns false.
@@ -162,8 +162,8 @@ impl Ground for VatStep<'_> {
         Ok(&self.graph.objects().read(&id)?.expect("what a crank has been given exists").kind)
     }
 
-    fn import(&mut self, id: ObjectId) -> Result<Option<Import>, Cold> {
-        Ok(self.graph.objects().read(&id)?.and_then(Object::import))
+    fn origin(&mut self, id: ObjectId) -> Result<Option<Origin>, Cold> {
+        Ok(self.graph.objects().read(&id)?.and_then(Object::origin))
     }
 
     #[inline]

@@ -308,13 +308,13 @@ impl<G: Ground> Host for Crank<'_, G> {
     fn fingerprint(&mut self, handle: Handle) -> Result<u64, Fault> {
         self.draft.questions += 1;
         self.charge(0)?;
-        let (id, import) = match *self.draft.entry(handle)? {
+        let (id, origin) = match *self.draft.entry(handle)? {
             (Slot::Promise(id), _) => (id.0, None),
-            (Slot::Object(id), Change::None) => (id.0, self.ground.import(id)?),
+            (Slot::Object(id), Change::None) => (id.0, self.ground.origin(id)?),
             (Slot::Object(id), _) => (id.0, None),
         };
-        let id = self.ground.lasting_id(id)?;
-        Ok(self.ground.identity().fingerprint(self.draft.vat, id, import))
+        let own = crate::state::Origin::Id(ObjectId(self.ground.lasting_id(id)?));
+        Ok(self.ground.identity().fingerprint(self.draft.vat, origin.unwrap_or(own)))
     }
 
     fn read(&mut self, object: Handle) -> Result<Value<'_>, Fault> {

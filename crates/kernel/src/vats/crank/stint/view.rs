@@ -293,14 +293,13 @@ impl Ground for View<'_> {
         Ok(&read.inspect_err(|_| self.is_stumped = true)?.expect("what a crank has been given exists").kind)
     }
 
-    /// Only the kernel looks up what a broken one was.
-    fn import(&mut self, id: ObjectId) -> Result<Option<crate::state::Import>, Cold> {
-        let (import, is_broken) = match *self.kind(id)? {
-            Kind::Import(import) => (Some(import), false),
-            ref kind => (None, matches!(kind, Kind::Broken(_))),
-        };
-        self.stumped_if(is_broken)?;
-        Ok(import)
+    fn origin(&mut self, id: ObjectId) -> Result<Option<crate::state::Origin>, Cold> {
+        if !matches!(self.kind(id)?, Kind::Import(_) | Kind::Broken(_)) {
+            return Ok(None);
+        }
+        self.stumped_if(self.overlay.kinds.contains_key(&id))?;
+        let read = self.snapshot.objects.read_for(&id, &mut self.overlay.objects, self.storage);
+        Ok(read.inspect_err(|_| self.is_stumped = true)?.and_then(Object::origin))
     }
 
     /// Only the kernel knows what becomes of a promise that an earlier crank has made or resolved.
