@@ -10,5 +10,7 @@
   a `Set` paid one wallet of three, which 0.6 gets right. A row with 7,000 copies could not be read. Those are worse than the trap.
 - **Sets and maps:** Each now notes whether its keys include constants or stored copies. A miss by one of the other kind traps if a key is alike. That replaces the wrappers on constant sets, and covers bytes.
   `no_set_or_map_misses_a_stored_copy_of_a_constant_in_silence` failed without it.
-- **Left:** After an upgrade has changed the constant, the copy is another value, and `===` is false. A trap on every comparison of a constant with stored data would stop `(this.own ?? DEFAULTS) === DEFAULTS`, which is sound.
+- **After an upgrade that changes the constant,** the copy was another value, and `===` was false. A trap on every comparison of a constant with stored data would stop `(this.own ?? DEFAULTS) === DEFAULTS`, which is sound.
+  So each deploy saves the digests of its constants, and comparing a new one with a copy of one that is gone traps. Code of 0.7 saved none, so its vats are first upgraded from unchanged source.
+  `a_stored_copy_is_not_told_in_silence_from_a_constant_that_upgrades_have_changed` was the expected failure.
 - **That fix's own faults:** An independent test found that comparing a miss with every key ran a set of 300 constants and 300 stored objects out of fuel. Keys are now found by a hash of their contents. It also found that a `StoredMap`'s keys were not noted as copies.

@@ -38,7 +38,8 @@ pub const MAX_ALARM_NAMES: usize = 64;
 /// A tag that CBOR leaves unassigned. It keeps Rust's `Some(())` and `Some(None)` apart from `None`; other readers pass over it.
 pub const SOME_TAG: u8 = 6;
 
-/// The root's map in which code saves what types it stores. Its number is the hash of the empty name.
+/// The root's map in which code saves what types it stores. Its number is the hash of the empty name. Any of the vat's
+/// objects may be named as its owner.
 pub const SCHEMA_MAP: u32 = 0x811c_9dc5;
 /// Once a vat has this entry, an upgrade must write it, and so show that the new code has checked it.
 pub const SCHEMA_KEY: &[u8] = b"schema";

@@ -7,6 +7,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use rquickjs_sys::JSValue;
 
+use crate::changed;
 use crate::js::{Js, Kind, Property};
 
 thread_local! {
@@ -22,12 +23,19 @@ thread_local! {
 /// Objects that differ only deeper than this are compared one by one.
 const LIKENESS_DEPTH: usize = 4;
 
+/// The likeness under which keys that an upgrade has changed are noted too.
+const CHANGED: u64 = 0;
+
 // quickjs.patch has these too.
 const CONSTANT: c_int = 1;
 const COPY: c_int = 2;
 
 pub fn note_constants(all: Js) {
     CONSTANTS.set(all.items().collect());
+}
+
+pub fn constants() -> BTreeSet<Js> {
+    CONSTANTS.with_borrow(Clone::clone)
 }
 
 pub fn note_copy(copy: Js) {
@@ -60,17 +68,25 @@ extern "C" fn vat_note_key(map: *const c_void, key: JSValue) {
     if let origin @ (CONSTANT | COPY) = vat_origin(key) {
         // SAFETY: it is an argument from QuickJS.
         let key = unsafe { Js::keep(key) };
-        KEYS.with_borrow_mut(|all| all.entry((map.addr(), origin, likeness(key))).or_default().push(key));
+        for likeness in likenesses(key, origin) {
+            KEYS.with_borrow_mut(|all| all.entry((map.addr(), origin, likeness)).or_default().push(key));
+        }
     }
+}
+
+fn likenesses(key: Js, origin: c_int) -> impl Iterator<Item = u64> {
+    let is_changed = if origin == COPY { changed::was_constant(key) } else { changed::is_new(key) };
+    std::iter::once(likeness(key)).chain(is_changed.then_some(CHANGED))
 }
 
 /// The `nth` noted key of the other origin that may be like one that the map has missed, or `undefined`.
 #[unsafe(no_mangle)]
 extern "C" fn vat_twin(map: *const c_void, missed: JSValue, nth: usize) -> JSValue {
-    let other_origin = CONSTANT + COPY - vat_origin(missed);
+    let origin = vat_origin(missed);
     // SAFETY: it is an argument from QuickJS.
-    let place = (map.addr(), other_origin, likeness(unsafe { Js::keep(missed) }));
-    KEYS.with_borrow(|all| all.get(&place).and_then(|twins| twins.get(nth)).copied())
+    let places =
+        likenesses(unsafe { Js::keep(missed) }, origin).map(|it| (map.addr(), CONSTANT + COPY - origin, it));
+    KEYS.with_borrow(|all| places.filter_map(|place| all.get(&place)).flatten().nth(nth).copied())
         .unwrap_or(Js::UNDEFINED)
         .give()
 }
@@ -107,12 +123,14 @@ fn likeness(value: Js) -> u64 {
 extern "C" fn vat_told_apart(one: JSValue, other: JSValue) {
     // SAFETY: they are arguments from QuickJS.
     let (one, other) = unsafe { (Js::keep(one), Js::keep(other)) };
-    let copy = match CONSTANTS.with_borrow(|all| [one, other].map(|it| all.contains(&it))) {
-        [true, false] => other,
-        [false, true] => one,
+    let (constant, copy) = match CONSTANTS.with_borrow(|all| [one, other].map(|it| all.contains(&it))) {
+        [true, false] => (one, other),
+        [false, true] => (other, one),
         _ => return,
     };
-    if are_alike(one, other, 0) && is_copy(copy) {
+    let may_be_meant =
+        || are_alike(one, other, 0) || changed::is_new(constant) && changed::was_constant(copy);
+    if is_copy(copy) && may_be_meant() {
         crate::fault::trap(
             "a constant is stored as a copy, so it cannot be compared with what was stored; \
              store and compare a name or a number",

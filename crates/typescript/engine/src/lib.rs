@@ -7,6 +7,7 @@
 
 mod call;
 mod cbor;
+mod changed;
 mod compare;
 mod fault;
 mod heap;

@@ -93,6 +93,14 @@ pub fn own(value: Js) -> &'static Object {
     object.unwrap_or_else(|| trap("this needs an object of this vat that has not been revoked"))
 }
 
+/// Some live object of this vat that the crank has met.
+pub fn any_own() -> Option<Handle> {
+    let is_own = |handle: &Handle| history::sure(history::host().class_of(*handle)).is_some();
+    let was_own = |object: &&Object| matches!(object.class.get(), Some(Some(_)));
+    BY_HANDLE
+        .with_borrow(|all| all.iter().flatten().copied().filter(was_own).map(|it| it.handle).find(is_own))
+}
+
 /// Writes what has changed.
 pub fn save() {
     let mut seen = Some(BTreeSet::new());

@@ -191,16 +191,26 @@ fn a_set_may_have_thousands_of_constants_and_stored_objects() {
 }
 
 #[test]
-#[should_panic = "false in silence"]
-fn known_issue_a_stored_copy_is_not_a_constant_that_an_upgrade_has_changed() {
+fn a_stored_copy_is_not_told_in_silence_from_a_constant_that_upgrades_have_changed() {
     let with = |usual: &str| {
-        let members =
-            "fees?: { card: number }; keep() { this.fees = USUAL } isUsual() { return this.fees === USUAL }";
-        module(&format!("const USUAL = {usual}; {}", class(members)))
+        let members = "fees?: { card: number }; own = { card: 7 }; held?: Holder;
+            keep() { this.fees = USUAL; this.held = new Holder(USUAL); return this.held } isUsual() { return this.fees === USUAL }
+            has() { return new Set([USUAL, ...Array(99).keys()]).has(this.fees!) }
+            reversed() { return new Set([this.fees, ...Array(99).keys()]).has(USUAL) }
+            others() { return [this.fees === OTHER, this.own === USUAL, new Set([OTHER]).has(this.fees!)] }";
+        let holder = "class Holder extends Stored { fees: { card: number };
+            constructor(fees: { card: number }) { super(); this.fees = fees } isUsual() { return this.fees === USUAL } }";
+        module(&format!("const [USUAL, OTHER] = [{usual}, {{ card: 9 }}]; {holder} {}", class(members)))
     };
     let (world, [kernel, _]) = world();
     let desk = deploy(&world, kernel, &with("{ card: 1 }"));
-    desk.ask("keep", ());
-    world.upgrade(kernel, "vat", &with("{ card: 2 }")[..], ()).unwrap();
-    assert_ne!(desk.call("isUsual", ()).wait(), Ok(false), "false in silence");
+    let held: Ref = desk.call("keep", ()).wait().unwrap();
+    for usual in ["{ card: 2 }", "{ card: 2 }", "{ card: 3 }"] {
+        world.upgrade(kernel, "vat", &with(usual)[..], ()).unwrap();
+        for method in ["isUsual", "has", "reversed"] {
+            desk.fails(method, (), Code::Trapped, "stored as a copy");
+        }
+        world.remote(held).fails("isUsual", (), Code::Trapped, "stored as a copy");
+        assert_eq!(desk.ask("others", ()), serde_json::json!([false, false, false]));
+    }
 }

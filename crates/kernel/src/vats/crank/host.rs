@@ -6,7 +6,7 @@
 use vatkeep_abi::{
     AlarmId, Code, Deadline, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES,
     MAX_ENCODED_KEY_BYTES, MAX_GRANT_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise,
-    Rejection, Settled, Time, Value,
+    Rejection, SCHEMA_MAP, Settled, Time, Value,
 };
 
 use super::{
@@ -81,7 +81,11 @@ impl<G: Ground> Crank<'_, G> {
         }
         self.charge(key.bytes.len())?;
         let object = key.object.map(|handle| self.draft.object(handle)).transpose()?;
-        Ok((self.own(map.owner)?.0, map.number, object.unwrap_or_default(), Tail::from_slice(key.bytes)))
+        let owner = self.own(map.owner)?.0;
+        // A vat has no root until its first crank ends.
+        let root = (map.number == SCHEMA_MAP).then(|| self.ground.root(self.draft.vat));
+        let owner = root.filter(|root| *root != ObjectId(0)).unwrap_or(owner);
+        Ok((owner, map.number, object.unwrap_or_default(), Tail::from_slice(key.bytes)))
     }
 
     fn map_value(&mut self, key: &MapKey) -> Result<Option<Value<'_>>, Fault> {
