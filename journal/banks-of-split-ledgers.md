@@ -24,4 +24,11 @@ The third.
 
 A window that 0.7 closed, and that is counted again after a restore, gets the new names. The next window carries the difference, and both list it.
 
+## What 0.7 had counted
+
+An open window kept the old names for legs from before the upgrade, and for those that a backup with 0.7's modules recovered. Now each hub goes once through its open windows, and
+asks the escrow whose each leg is. To read the outcomes again would miss those that are pruned, whose terms last five days more. A window that 0.8 had closed, and 0.7 counted again,
+put a false difference into the next. The first attempt looked for the rows that list such a difference, but 0.7 wrote none, so closed windows are added up to find them.
+Until that is done no window is shown or closed. A payment whose terms are gone raises `unplaced_legs`.
+
 The tests are in vats/payments/tests/payments/splits.rs. All five failed before.

@@ -4,6 +4,6 @@ vatkeep_sdk::routine! {
     reads: [
         status, status_of, evidence, file, file_outcomes, outcomes, settlements, unfinished, name, ledgers, recovery, in_doubt,
         resolutions, drift_of_*, notes,
-        tried_outcomes, last_try, currencies, successor_of, name_at
+        tried_outcomes, split_shares, last_try, currencies, successor_of, name_at
     ],
 }

@@ -225,11 +225,13 @@ impl Hub {
             return this.wake_at_group_end();
         }
         if !windows::list_pending(this, round).await {
+            let is_refiling = windows::refiling::go_on(this, round).await;
             let mut reading = companion::read(this, round).await;
             if matches!(reading, Reading::Busy | Reading::Quiet) {
                 reading = windows::go_on(this, round).await.unwrap_or(reading);
             }
-            companion::rest(this, round, reading).await;
+            let is_behind = is_refiling && this.read(|hub| !hub.windows.read(Windows::is_refiled));
+            companion::rest(this, round, if is_behind { Reading::Behind } else { reading }).await;
         }
         if companion::is_latest(this, round) {
             this.wake_at_group_end();
@@ -243,6 +245,10 @@ async fn current(hub: Ref<Hub>) -> Result<Ref<Windows>> {
     if let Some(closed) = windows.update(Windows::closing) {
         _ = timeout(CLOSING, closed).await;
         catch_up(hub).await?;
+    }
+    if !windows.read(Windows::is_refiled) {
+        let why = "the hub is checking what version 0.7 counted, for which its escrow must be upgraded too";
+        return Err(crate::for_now("unavailable", why));
     }
     match windows.read(Windows::is_recounting) {
         true => Err(crate::for_now(

@@ -169,22 +169,52 @@ fn prune(ledger: Remote<'_, Ledger>) {
     assert!(ledger.prune(last).wait().unwrap().done);
 }
 
+fn upgrade_the_centre(scheme: &Scheme) {
+    scheme.world.upgrade(scheme.centre.kernel, "escrow", built::ESCROW, ()).unwrap();
+    upgrade(scheme, HUB);
+    scheme.world.advance(A_WHILE);
+}
+
+fn nets(scheme: &Scheme) -> Vec<(String, i128)> {
+    let positions = scheme.centre.hub.window(None).wait().unwrap().positions;
+    positions.into_iter().map(|it| (it.ledger, it.net)).collect()
+}
+
 #[test]
-#[should_panic = "a leg counts at another ledger"]
-fn known_issue_a_hub_that_recovers_on_0_7_nets_a_split_off_ledgers_legs_at_its_member() {
+fn what_0_7_counted_at_a_split_off_ledgers_member_is_moved_once_both_vats_are_upgraded() {
     let world = sandboxed();
     let scheme = old_scheme_with(&world, ESCROW);
     crate::splits::split_north(&scheme);
-    let (Centre { kernel, hub, .. }, backups) = (scheme.centre, scheme.back_up(HUB));
-    let upgrade_the_centre = || {
-        world.upgrade(kernel, "escrow", built::ESCROW, ()).unwrap();
-        upgrade(&scheme, HUB);
-    };
-    upgrade_the_centre();
-    scheme.pay(1, "rent", "di@north", 500);
-    let before = hub.window(None).wait().unwrap().positions;
-    assert_eq!((&before[0].ledger[..], before[0].net), ("annex", 500));
-    scheme.restore(&backups);
-    upgrade_the_centre();
-    assert_eq!(hub.window(None).wait().unwrap().positions, before, "a leg counts at another ledger");
+    (0..60).for_each(|nth| _ = scheme.pay(1, &format!("rent {nth}"), "di@north", 2));
+    scheme.pay(1, "gas", "ann@north", 7);
+    upgrade(&scheme, HUB);
+    scheme.pay(1, "late", "di@north", 5);
+    let hub = scheme.centre.hub;
+    assert_eq!(hub.close_window(1).wait().map_err(code), Err("later: unavailable".into()));
+    upgrade_the_centre(&scheme);
+    assert_eq!(nets(&scheme), [("annex".into(), 125), ("north".into(), 7), ("south".into(), -132)]);
+    hub.close_window(1).wait().unwrap();
+    let listed = scheme.banks[0].window_payments(1, None, None).wait().unwrap().rows;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| (&it.id[..], it.amount))), [("gas", 7)]);
+}
+
+#[test]
+fn a_hub_that_recovers_on_0_7_nets_a_split_off_ledgers_legs_at_that_ledger_once_upgraded() {
+    for closed in 0..3 {
+        let world = sandboxed();
+        let scheme = old_scheme_with(&world, ESCROW);
+        crate::splits::split_north(&scheme);
+        let backups = scheme.back_up(HUB);
+        upgrade_the_centre(&scheme);
+        for window in 1..=closed {
+            scheme.pay(1, &format!("in {window}"), "di@north", 30);
+            scheme.centre.hub.close_window(window).wait().unwrap();
+        }
+        scheme.pay(1, "rent", "di@north", 500);
+        let before = nets(&scheme);
+        assert_eq!(before[0], ("annex".into(), 500));
+        scheme.restore(&backups);
+        upgrade_the_centre(&scheme);
+        assert_eq!(nets(&scheme), before, "a leg counts at another ledger, with {closed} closed");
+    }
 }

@@ -63,6 +63,8 @@ impl StandIn {
         Listing::default()
     }
 
+    pub fn split_shares(&self, _names: Vec<(String, Option<crate::Side>)>) {}
+
     pub fn home_teller(&self, this: Ref<Self>, _ledger: String) -> Ref<Self> {
         this
     }

@@ -471,6 +471,15 @@ impl Escrow {
         Ok(page)
     }
 
+    /// For that vat. What each settlement that named a split ledger moved: by that name, and the ledger that had the accounts.
+    /// One that is forgotten has `None`, and so has the whole if no ledger was ever split.
+    pub fn split_shares(
+        &self,
+        names: Vec<(String, Option<Side>)>,
+    ) -> Option<Vec<Option<Vec<routes::Share>>>> {
+        self.list_shares(&names)
+    }
+
     /// For that vat. The payments from a ledger's accounts, under IDs of their own, that have yet to end.
     pub fn unended(&self, ledger: String, after: Option<u64>) -> Page<crate::wire::Unended, u64> {
         self.list_unended(&ledger, after)

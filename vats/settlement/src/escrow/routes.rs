@@ -8,10 +8,12 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Decided, Escrow, Label,
     attempt::Part,
+    book::Found,
     links::{Link, unavailable},
 };
 use crate::{
     Side,
+    id::Id,
     wire::{MAX_LEGS, Meaning, Move},
 };
 
@@ -140,7 +142,25 @@ impl Splits {
     }
 }
 
+pub(super) type Share = (String, String, i128);
+
 impl Escrow {
+    pub(super) fn list_shares(&self, names: &[(String, Option<Side>)]) -> Option<Vec<Option<Vec<Share>>>> {
+        let shares = |(id, payer): &(String, Option<Side>)| {
+            let Found::Kept(kept) = self.find_by(id, &Id::of(id), payer.as_ref())? else { return None };
+            let mut parts = self.attempt(kept.number).map_or_else(Vec::new, |it| it.terms.parts.clone());
+            if parts.iter().all(|it| it.named.is_none()) {
+                parts.clear();
+            }
+            let shares = parts.into_iter().map(|part| {
+                let sum = part.moves.iter().map(|it| i128::from(it.amount)).sum();
+                (part.named.unwrap_or_else(|| part.ledger.clone()), part.ledger, sum)
+            });
+            Some(shares.collect())
+        };
+        self.splits.has_any.then(|| names.iter().map(shares).collect())
+    }
+
     /// Names each leg of an outcome by the ledger that has its account, since mandates and their limits are that one's.
     pub(super) fn name_keepers(&self, row: &mut Decided) {
         let Some(attempt) = row.attempt.filter(|_| self.splits.has_any).and_then(|it| self.attempt(it))

@@ -5,8 +5,11 @@
 //! restored lists its outcomes in a new order, but with their old tries, so the same cuts sort them as before.
 //! A closed window is shown only once the escrow's directory has it.
 
+pub(super) mod refiling;
+
 use std::collections::BTreeMap;
 
+use refiling::Refiling;
 use vatkeep_sdk::prelude::*;
 
 use super::{Hub, Note, current};
@@ -182,6 +185,8 @@ pub struct Windows {
     misfiled: Map<u64, ()>,
     #[serde(default, rename = "audit")]
     audit: Audit,
+    #[serde(default, rename = "refiling")]
+    refiling: Refiling,
 }
 
 #[methods]
@@ -301,6 +306,10 @@ impl Windows {
         self.add(&(window + 1, ledger), net);
     }
 
+    pub(super) fn is_refiled(&self) -> bool {
+        self.refiling.is_done
+    }
+
     /// The next window that was cut by time, and has yet to be audited.
     fn unaudited(&self) -> Option<u64> {
         let window = self.audit.done.max(self.pruned) + 1;
@@ -311,27 +320,33 @@ impl Windows {
         if window != self.audit.done + 1 {
             self.audit = Audit { done: window - 1, ..Audit::default() };
         }
-        let (ledger, number) = self.audit.after.clone();
-        let rows = self.netted.iter_after(Some(&(window, ledger, number)));
-        let rows = Vec::from_iter(rows.take_while(|(key, _)| key.0 == window).take(SLICE_ROWS));
-        let is_last = rows.len() < SLICE_ROWS;
-        for ((_, ledger, number), row) in rows {
-            *self.audit.sums.entry(ledger.clone()).or_default() += row.amount;
-            self.audit.after = (ledger, number);
-        }
-        if !is_last {
-            return;
-        }
-        let Audit { mut sums, .. } =
-            std::mem::replace(&mut self.audit, Audit { done: window, ..Audit::default() });
-        for Position { ledger, net, .. } in self.closed.get(&window).expect("it is closed").positions {
-            *sums.entry(ledger).or_default() -= net;
-        }
-        if sums.values().any(|it| *it != 0) {
+        let mut audit = std::mem::take(&mut self.audit);
+        if self.add_up(&mut audit) == Some(false) {
             // The next has what this one lacks, or lacks what it has.
             self.misfiled.insert(&window, &());
             self.misfiled.insert(&(window + 1), &());
         }
+        self.audit = audit;
+    }
+
+    /// Adds a slice of the audit's next window. After the last, returns whether its rows make its positions.
+    fn add_up(&self, audit: &mut Audit) -> Option<bool> {
+        let (window, (ledger, number)) = (audit.done + 1, audit.after.clone());
+        let rows = self.netted.iter_after(Some(&(window, ledger, number)));
+        let rows = Vec::from_iter(rows.take_while(|(key, _)| key.0 == window).take(SLICE_ROWS));
+        let is_last = rows.len() < SLICE_ROWS;
+        for ((_, ledger, number), row) in rows {
+            *audit.sums.entry(ledger.clone()).or_default() += row.amount;
+            audit.after = (ledger, number);
+        }
+        if !is_last {
+            return None;
+        }
+        let Audit { mut sums, .. } = std::mem::replace(audit, Audit { done: window, ..Audit::default() });
+        for Position { ledger, net, .. } in self.closed.get(&window).expect("it is closed").positions {
+            *sums.entry(ledger).or_default() -= net;
+        }
+        Some(sums.values().all(|it| *it == 0))
     }
 
     fn check_filed(&self, number: u64) -> Result<u64> {
@@ -419,7 +434,9 @@ impl Windows {
     /// For a hub that has just read every outcome of an escrow that lacks none.
     fn next_step(&mut self) -> Option<Step> {
         let window = self.counting;
-        if window <= self.recorded {
+        if !self.is_refiled() {
+            Some(Step::Wait)
+        } else if window <= self.recorded {
             if self.lacks_some(window)
                 && Moment::now() < *self.gives_up.get_or_insert(Moment::now() + RECOUNTING)
             {
