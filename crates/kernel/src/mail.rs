@@ -213,6 +213,8 @@ pub(crate) enum ToKernel {
     Deed(Box<crate::operate::Deed>),
     /// Who has made the recorded call with this result, or `None` at its end.
     Watch(PromiseId, Option<Box<str>>),
+    /// Whether this pinned URL is now among those that a restore has lost.
+    UrlLost(crate::admin::UrlId, bool),
     /// The kernel has been fenced, and must be cut off from everyone.
     Fence,
     /// What it wants of any member may have changed.

@@ -18,11 +18,11 @@ use crate::{
 macro_rules! step {
     ($(#[$doc:meta])* $name:ident of $kernel:ident.$place:ident: $part:ident {
         $($own:ident: $own_type:ty,)+
-    } sees {
+    } sees $(($parts:pat = $whole:expr))? {
         $($seen:ident: $seen_type:ty = $from:expr,)+
     }) => {
         $crate::step::step! { @with $(#[$doc])* $name $kernel.$place: $part { $($own: $own_type,)+ }
-            {
+            $(($parts = $whole))? {
                 $($seen: $seen_type = $from,)+
                 limits: &'a $crate::Limits = &$kernel.limits,
                 clock: &'a $crate::clock::Clock = &$kernel.clock,
@@ -42,7 +42,7 @@ macro_rules! step {
         }
     };
     (@with $(#[$doc:meta])* $name:ident $kernel:ident.$place:ident: $part:ident { $($own:ident: $own_type:ty,)+ }
-        { $($other:ident: $other_type:ty = $from:expr,)+ }) => {
+        $(($parts:pat = $whole:expr))? { $($other:ident: $other_type:ty = $from:expr,)+ }) => {
         $(#[$doc])*
         pub(crate) struct $name<'a> {
             $($own: &'a mut $own_type,)+
@@ -53,6 +53,7 @@ macro_rules! step {
             #[inline(always)]
             pub fn of($kernel: &'a mut $crate::Kernel) -> Self {
                 let $part { $($own,)+ } = &mut $kernel.$place;
+                $(let $parts = $whole;)?
                 Self { $($own,)+ $($other: $from,)+ }
             }
 

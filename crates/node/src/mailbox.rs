@@ -45,6 +45,8 @@ pub(crate) enum KernelInput {
     },
     /// Other copies have added to `urls.revoked` since a restored store booted.
     Recall(Box<crate::revocations::Memory>, oneshot::Sender<()>),
+    /// See [`vatkeep_kernel::UrlNews::wants_deeds`].
+    Deeds(Vec<Vec<u8>>),
     /// More of `urls.revoked` is durable, so the gate may open.
     Listed,
     /// The socket may be readable or writable.

@@ -61,6 +61,8 @@ enum Line {
     /// See [`vatkeep_kernel::admin::KEPT`].
     Kept(Vec<UrlId>),
     Pinned(Vec<UrlId>),
+    /// In hex. See [`Kernel::recall_deeds`].
+    Deed(String),
     /// An operator's key, and which change to it lowered its role.
     Lowered(String, u32),
     /// See [`vatkeep_kernel::admin::SETTLED`].
@@ -227,13 +229,29 @@ impl Dir {
 impl Shared {
     /// At this copy, and at each follower that is in reach, beside the sync of their record.
     pub fn spread_revocations(self: &Arc<Self>, news: UrlNews) {
-        let UrlNews { revoked, ended, shown, ended_sources, kept, pinned, settled, shared, closings } = news;
+        let UrlNews {
+            revoked,
+            ended,
+            shown,
+            ended_sources,
+            kept,
+            pinned,
+            deeds,
+            wants_deeds,
+            settled,
+            shared,
+            closings,
+        } = news;
+        if wants_deeds {
+            self.side.spawn(self.clone().offer_deeds());
+        }
         let any = |urls: Vec<UrlId>| Some(urls).filter(|urls| !urls.is_empty());
         self.spread(
             shown
                 .into_iter()
                 .map(|(to, urls)| Line::Shown(to, urls))
                 .chain(any(pinned).map(Line::Pinned))
+                .chain(deeds.into_iter().map(hex::encode).map(Line::Deed))
                 .chain(any(revoked).map(Line::Revoked))
                 .chain(any(ended).map(Line::Ended))
                 .chain(any(kept).map(Line::Kept))
@@ -349,7 +367,7 @@ impl Shared {
             while !shared.is_serving() || shared.take_census(boot, ends.clone()).await.is_err() {
                 sleep(RETRY_EVERY).await;
             }
-            while shared.is_serving() && shared.hear_the_other_copies().await.is_err() {
+            while shared.is_serving() && shared.hear_the_other_copies(boot, &ends).await.is_err() {
                 sleep(RETRY_EVERY).await;
             }
         });
@@ -382,7 +400,7 @@ impl Shared {
                 next = page.next.into_iter().chain(keyed.next).min();
                 let (places, mut urls) = (from..next.unwrap_or(u64::MAX), BTreeSet::from_iter(keyed.rows));
                 for url in page.rows {
-                    if url.local.is_some() {
+                    if url.kind != "revoked" {
                         urls.insert(url.id);
                     } else {
                         urls.remove(&url.id);

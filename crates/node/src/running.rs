@@ -129,6 +129,7 @@ impl Running {
                 memory.tell(engine.kernel_mut());
                 let _stopping = done.send(());
             }
+            KernelInput::Deeds(deeds) => engine.kernel_mut().recall_deeds(&deeds, None),
             KernelInput::Listed => {}
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
             KernelInput::Pumped(conn) => self.sockets.take(engine, conn),

@@ -127,7 +127,7 @@ impl TryFrom<String> for UrlId {
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct UrlInfo {
     pub id: UrlId,
-    /// `root`, `object`, `promise`, `broken` or `revoked`.
+    /// `root`, `object`, `promise`, `broken`, `lost` or `revoked`.
     pub kind: String,
     /// The local ID of the object or promise.
     pub local: Option<u64>,

@@ -109,6 +109,9 @@ impl ClientStep<'_> {
     /// A promise has settled: records its outcome under `key`, and answers whoever waits.
     pub(crate) fn take_mail(&mut self, ToClients { promise, key, since_s, owner, outcome }: ToClients) {
         let outcome = &*outcome;
+        if let Some((token, _)) = key.as_ref().filter(|(_, key)| key.is_empty()) {
+            return self.end_revival(*token, outcome);
+        }
         let is_clients = !self.clients.deeds.take_operators_call(promise);
         self.note_end(promise, outcome.as_ref().err());
         let waiting = self.clients.waiters.take(promise);

@@ -37,7 +37,11 @@ impl ClientStep<'_> {
                 args.refs.iter().for_each(|token| _ = self.need_url(*token));
                 return self.graph.need_way(target?);
             }
-            Request::Pin(token) | Request::Revoke(token) => self.need_to_end_url(*token),
+            Request::Pin(token) => {
+                self.need_to_end_url(*token);
+                self.deed_of(*token);
+            }
+            Request::Revoke(token) => self.need_to_end_url(*token),
             Request::Promise { .. } if let Slot::Promise(id) = target? => _ = self.graph.need_value_of(id),
             _ => {}
         }

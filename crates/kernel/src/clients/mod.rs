@@ -10,6 +10,7 @@ mod deeds;
 mod door;
 mod keys;
 mod lanes;
+mod revival;
 mod sources;
 pub(crate) mod spelling;
 mod traffic;
@@ -75,8 +76,8 @@ impl ClientPart {
         self.clients.deeds.watched.extend(calls);
     }
 
-    pub fn set_suspended(&mut self, is_suspended: bool) {
-        self.clients.are_urls_suspended = is_suspended;
+    pub fn set_suspended(&mut self, is_suspended: bool, doubts: Vec<u64>) {
+        (self.clients.are_urls_suspended, self.clients.doubts) = (is_suspended, doubts);
     }
 
     /// Requests have been refused before they came to the door.
@@ -95,8 +96,9 @@ step! {
     ClientStep of kernel.clients: ClientPart {
         clients: Clients,
         db: ClientTables,
-    } sees {
-        vats: &'a Vats = &kernel.vats,
+    } sees ((vats, vat_db) = kernel.vats.read_only()) {
+        vats: &'a Vats = vats,
+        vat_db: crate::step::ReadOnly<'a, crate::state::VatTables> = vat_db,
         peers: &'a Peers = &kernel.peers,
         routines: &'a crate::operate::Routines = &kernel.operator.routines,
     }
@@ -125,6 +127,8 @@ pub(crate) struct Clients {
     is_any_shown: bool,
     /// See [`crate::Kernel::suspend_urls`].
     pub are_urls_suspended: bool,
+    /// The boots that suspended them, and have not found since that the lists were whole.
+    doubts: Vec<u64>,
 
     filling: keys::Filling,
     pins: keys::Pins,

@@ -17,6 +17,8 @@ use crate::{
 /// Why a URL keeps its rows: [`SHOWN`], or [`IN_USE`] and a [`MADE`] for each URL whose source it is.
 const HOLDS: u64 = 0;
 const SOURCE: u64 = 1;
+/// A row for each URL that [has had its deed listed](ClientStep::has_had).
+const HAD: u64 = 2;
 
 const SHOWN: u64 = 0;
 const IN_USE: u64 = 1;
@@ -35,13 +37,17 @@ fn parts(key: Token) -> (u64, u64) {
 }
 
 pub(super) fn is_key(token: Token) -> bool {
-    parts(token).0 <= SOURCE
+    parts(token).0 <= HAD
+}
+
+pub(super) fn had_key(url: Token) -> Token {
+    key(HAD, UrlId::of(url).0)
 }
 
 impl ClientPart {
     pub fn load_sources(&mut self) {
         self.db.open_calls.scan(&key(HOLDS, 0), |first, _| {
-            self.clients.is_any_shown = is_key(*first);
+            self.clients.is_any_shown = parts(*first).0 <= SOURCE;
             false
         });
     }
@@ -86,11 +92,35 @@ impl ClientStep<'_> {
             let exists = self.db.urls.get(&made).is_some() || self.db.url_keys.get(&made).is_some();
             if exists && self.db.open_calls.get(&row).is_none() {
                 self.db.open_calls.create(row, parts(source).1);
+                if self.db.urls.get(&made).is_some_and(|url| url.lease.is_none()) {
+                    self.list_deed(made);
+                }
                 if count != SHOWN {
                     count += MADE;
                     self.db.open_calls.put(holds, count);
                 }
             }
+        }
+    }
+
+    /// Its source, then that one's, and so on.
+    pub(super) fn sources_of(&mut self, url: Token) -> Vec<UrlId> {
+        let first = self.clients.is_any_shown.then(|| UrlId::of(url));
+        let source = |id: &UrlId| self.db.open_calls.get(&key(SOURCE, id.0)).copied().map(UrlId);
+        std::iter::successors(first, source).skip(1).collect()
+    }
+
+    /// For a store that may lack those. They keep their rows for good, as the URL is pinned.
+    pub(super) fn recall_sources(&mut self, url: Token, sources: &[UrlId]) {
+        let mut made = UrlId::of(url);
+        for &source in sources {
+            if self.db.open_calls.get(&key(SOURCE, made.0)).is_some() {
+                return;
+            }
+            self.clients.is_any_shown = true;
+            self.db.open_calls.create(key(SOURCE, made.0), source.0);
+            self.db.open_calls.put(key(HOLDS, source.0), SHOWN);
+            made = source;
         }
     }
 

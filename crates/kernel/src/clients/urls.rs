@@ -17,7 +17,9 @@ use crate::{
 
 impl ClientStep<'_> {
     pub(crate) fn url(&mut self, token: Token) -> Result<Slot, Refusal> {
-        self.db.urls.get(&token).ok_or(Refusal::UnknownUrl)?.target.ok_or(Refusal::UrlRevoked)
+        let url = *self.db.urls.get(&token).ok_or(Refusal::UnknownUrl)?;
+        url.target
+            .ok_or_else(|| if url.is_lost() { self.refusal_of_lost(token) } else { Refusal::UrlRevoked })
     }
 
     pub(crate) fn new_url(&mut self, target: Slot, pinned: bool) -> Token {
@@ -40,7 +42,11 @@ impl ClientStep<'_> {
         if self.db.urls.get(&token).is_some_and(|url| url.target.is_some() && url.lease.is_some()) {
             self.clients.url_news.borrow_mut().pinned.push(UrlId::of(token));
         }
-        self.cancel_lease(token)
+        let target = self.cancel_lease(token)?;
+        if self.deed_of(token).is_some() && !self.has_had(token) {
+            self.list_deed(token);
+        }
+        Ok(target)
     }
 
     pub(crate) fn cancel_lease(&mut self, token: Token) -> Result<Slot, Refusal> {
@@ -54,6 +60,7 @@ impl ClientStep<'_> {
     pub(crate) fn revoke_url(&mut self, token: Token) -> Result<(), Refusal> {
         match self.cancel_lease(token) {
             Ok(target) => self.release_url(token, target),
+            Err(_) if self.is_lost(token) => self.note_lost(token, false),
             Err(Refusal::UnknownUrl) => self.take_lapsed(token)?,
             Err(refusal) => return Err(refusal),
         }
@@ -67,7 +74,18 @@ impl ClientStep<'_> {
         Ok(())
     }
 
-    fn remember_revoked(&mut self, token: Token) {
+    /// Ends a URL as if its lease had. Returns whether there was one.
+    pub(crate) fn end_url(&mut self, token: Token) -> bool {
+        if self.is_lost(token) {
+            self.note_lost(token, false);
+        } else if self.cancel_lease(token).is_err() {
+            return false;
+        }
+        self.end_lease(token);
+        true
+    }
+
+    pub(super) fn remember_revoked(&mut self, token: Token) {
         let remembered_ms = self.limits.lease_ms.max(self.limits.outcome_retention_ms);
         let lease = self.expire_after(remembered_ms, Timer::Lease(token));
         self.db.urls.put(token, Url { target: None, lease: Some(lease) });
@@ -113,7 +131,7 @@ impl ClientStep<'_> {
 
     pub(super) fn is_in_use(&mut self, token: Token) -> bool {
         match self.url(token) {
-            Err(Refusal::UnknownUrl) => self.may_have_open_calls(token),
+            Err(Refusal::UnknownUrl | Refusal::Unavailable(_)) => self.may_have_open_calls(token),
             url => url.is_ok(),
         }
     }
@@ -125,7 +143,11 @@ impl ClientStep<'_> {
 
     pub(crate) fn need_url(&mut self, token: Token) -> Option<Slot> {
         self.clients.source_keys(token).iter().flatten().for_each(|key| self.db.open_calls.need(key));
-        let target = self.db.urls.get(&token)?.target?;
+        let url = *self.db.urls.get(&token)?;
+        if url.is_lost() {
+            self.db.open_calls.need(&token);
+        }
+        let target = url.target?;
         self.graph.need(target);
         Some(target)
     }

@@ -1,6 +1,6 @@
 //! The pinned URLs that restores have lost, until an operator dismisses them.
 //!
-//! Such a URL's object went with the store, so the kernel can only name it. A dismissal is listed outside the store as
+//! Such a URL's object went with the store, and its vat has not given it again, so the kernel can only name it. A dismissal is listed outside the store as
 //! the end of each, so that no later restore names one again, or revives one that has been replaced.
 
 use std::collections::BTreeSet;
@@ -52,6 +52,24 @@ impl Operator {
             self.save_lost_row(may_be_more, &lost);
         }
         lost.difference(&known).count()
+    }
+
+    pub(crate) fn set_url_lost(&mut self, id: UrlId, is_lost: bool) {
+        let id = id.0.to_be_bytes();
+        let found = self.lost_row().1.binary_search(&id);
+        if found.is_ok() == is_lost {
+            return;
+        }
+        if self.db.roster.get(&LOST).is_none() {
+            self.save_lost_row(false, &BTreeSet::new());
+        }
+        let row = self.db.roster.get_mut(&LOST).expect("it was just made");
+        let at = 1 + size_of::<StoredId>() * found.unwrap_or_else(|place| place);
+        if is_lost {
+            row.splice(at..at, id);
+        } else {
+            row.drain(at..at + id.len());
+        }
     }
 
     pub(super) fn doubt_lost_urls(&mut self) {

@@ -7,6 +7,8 @@ use super::Operator;
 
 /// Where the roster's table has a row for as long as it lasts.
 const SUSPENDED: u8 = 4;
+/// Where it has the boots that began one, but for those that have since found the lists whole.
+const DOUBTS: u8 = 6;
 
 /// What clients are told, and the alarm.
 pub const URLS_SUSPENDED: &str = "this kernel's URLs are suspended, since it was restored and cannot tell which were \
@@ -17,8 +19,20 @@ impl Operator {
         self.db.roster.get(&SUSPENDED).is_some()
     }
 
-    pub(super) fn begin_suspension(&mut self) {
+    pub(super) fn begin_suspension(&mut self, boot: u64) {
         self.db.roster.put(SUSPENDED, Vec::new().into());
+        self.change_doubts(|doubts| doubts.push(boot));
+    }
+
+    pub(super) fn doubts(&mut self) -> Vec<u64> {
+        let row = self.db.roster.get(&DOUBTS).map_or(&[][..], |row| row.as_chunks().0);
+        row.iter().copied().map(u64::from_be_bytes).collect()
+    }
+
+    pub(super) fn change_doubts(&mut self, change: impl FnOnce(&mut Vec<u64>)) {
+        let mut doubts = self.doubts();
+        change(&mut doubts);
+        self.db.roster.put(DOUBTS, Vec::from_iter(doubts.into_iter().flat_map(u64::to_be_bytes)).into());
     }
 
     /// Returns whether there was one.

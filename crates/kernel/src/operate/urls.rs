@@ -12,7 +12,9 @@ use crate::{
     admin::{
         AdminError, CLOSED_LOST, ENDED, ENDED_SOURCES, KEPT, Page, Paging, SETTLED, SHOWN, UrlId, UrlInfo,
     },
+    clients::ClientStep,
     state::{Kind, Slot, Url},
+    vats::VatStep,
 };
 
 const IDS_IN_A_LINE: usize = 32;
@@ -30,6 +32,10 @@ pub struct UrlNews {
     /// See [`KEPT`].
     pub kept: Vec<UrlId>,
     pub pinned: Vec<UrlId>,
+    /// Sealed, for [`crate::Kernel::recall_deeds`].
+    pub deeds: Vec<Vec<u8>>,
+    /// A vat may now be able to give a lost URL again.
+    pub wants_deeds: bool,
     /// See [`SETTLED`].
     pub settled: Vec<(String, u32)>,
     pub shared: Vec<(String, ReferenceId)>,
@@ -48,7 +54,7 @@ impl crate::Kernel {
 
     /// Call it before any request.
     pub fn suspend_urls(&mut self, why: &str) {
-        self.operator.begin_suspension();
+        self.operator.begin_suspension(self.branches().0);
         self.load_suspension();
         self.record_action(format!("suspend every URL, since {why}"));
     }
@@ -61,7 +67,40 @@ impl crate::Kernel {
     }
 
     pub(crate) fn load_suspension(&mut self) {
-        self.clients.set_suspended(self.operator.has_suspended_urls());
+        self.clients.set_suspended(self.operator.has_suspended_urls(), self.operator.doubts());
+    }
+
+    /// That boot could not read every list. Now they have been read, and were whole.
+    pub fn clear_doubt(&mut self, boot: u64) {
+        self.operator.change_doubts(|doubts| doubts.retain(|doubt| *doubt != boot));
+        self.load_suspension();
+    }
+
+    pub(crate) fn offer_lost_urls(&mut self) {
+        self.clients.url_news.borrow_mut().wants_deeds |= self.operator.lost_urls().count > 0;
+    }
+
+    /// Asks the vats for the objects of those that the store lacks, unless they are `taken_back`. With `None` it only asks again
+    /// for those that it has been told of. It may wait for the disk.
+    pub fn recall_deeds(&mut self, deeds: &[Vec<u8>], taken_back: Option<&BTreeSet<UrlId>>) {
+        let mut asked = 0;
+        for sealed in deeds {
+            let Some(pinned) = ClientStep::of(self).unseal(sealed) else { continue };
+            let is_taken_back = taken_back.is_some_and(|ids| ids.contains(&UrlId::of(pinned.token)));
+            if taken_back.is_some() {
+                self.with_clients(|clients| clients.recall_deed(&pinned, is_taken_back));
+            }
+            if !is_taken_back
+                && let Some((vat, reviver)) = VatStep::of(self).reviver(&pinned.vat)
+                && self.with_clients(|clients| clients.begin_revival(pinned, vat, reviver))
+            {
+                self.finish_step();
+                asked += 1;
+            }
+        }
+        if asked > 0 {
+            self.record_action(format!("ask vats for the pinned URLs that a restore has lost: {asked}"));
+        }
     }
 
     /// For a store that may be from before these were pinned. Any that it lacks is lost, unless it is `taken_back`.
@@ -86,6 +125,9 @@ impl crate::Kernel {
 
     pub(super) fn dismiss_lost_urls(&mut self, seen: u64) -> Result<(), AdminError> {
         if let Some(ids) = self.operator.take_lost_urls(seen)? {
+            for &id in &ids {
+                self.survey().find_url(id).inspect(|&token| _ = self.with_clients(|it| it.end_url(token)));
+            }
             self.clients.url_news.borrow_mut().ended.extend(ids);
             self.record_action(format!("dismiss the pinned URLs that a restore lost: {seen}"));
         }
@@ -93,10 +135,10 @@ impl crate::Kernel {
     }
 
     pub(super) fn url_with_id(&mut self, id: UrlId) -> Result<Token, AdminError> {
-        if self.operator.is_url_lost(id) {
+        let found = self.survey().find_url(id);
+        if found.is_none() && self.operator.is_url_lost(id) {
             return refuse(format!("a restore has lost {id}; see `vatkeep url lost`"));
         }
-        let found = self.survey().find_url(id);
         found.map_or_else(|| refuse(format!("no URL has the ID {id}; see `vatkeep url list`")), Ok)
     }
 
@@ -144,9 +186,7 @@ impl crate::Kernel {
     /// For a store that may be from before that URL ended. Its keys keep their outcomes. It may wait for the disk.
     pub fn recall_end(&mut self, id: UrlId) {
         if let Some(token) = self.survey().find_url(id)
-            && self
-                .with_clients(|clients| clients.cancel_lease(token).map(|_| clients.end_lease(token)))
-                .is_ok()
+            && self.with_clients(|clients| clients.end_url(token))
         {
             self.record_action(format!("end {id} again, after a restore"));
         }
@@ -235,6 +275,7 @@ impl Survey<'_> {
 
     fn describe_url(&mut self, id: UrlId, Url { target, lease }: Url) -> UrlInfo {
         let (kind, vat, peer) = match target {
+            None if lease.is_none() => ("lost", None, None),
             None => ("revoked", None, None),
             Some(Slot::Promise(_)) => ("promise", None, None),
             Some(Slot::Object(object)) => {

@@ -110,6 +110,7 @@ impl Kernel {
             ToKernel::Job(work) => self.add_job(work),
             ToKernel::Deed(deed) => self.record(*deed),
             ToKernel::Watch(result, by) => self.operator.set_caller(result, by),
+            ToKernel::UrlLost(id, is_lost) => self.operator.set_url_lost(id, is_lost),
             ToKernel::Fence => {
                 PairStep::of(self).close_every_link();
                 ClientStep::of(self).refuse_open_requests();

@@ -331,7 +331,7 @@ tables! {
     76 routines: ObjectId => String, ordered false;
     /// At 0, the changes to the roster that the kernel's copies share; at 1, what `apply` has given; at 2, what the
     /// record of actions has of the node's files. The kernel reads inside none of those. At 3, the closed references; at 4,
-    /// a row while URLs are suspended; at 5, the pinned URLs that a restore lost.
+    /// a row while URLs are suspended; at 5, the pinned URLs that a restore lost; at 6, the boots that lacked a list of URLs.
     47 roster: u8 => serde_bytes::ByteBuf, ordered false;
     /// Hashes of the arguments that a vat was deployed with, and last upgraded with.
     57 installs: (VatId, u8) => [u8; 32], ordered false;

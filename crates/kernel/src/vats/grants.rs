@@ -4,7 +4,7 @@
 //! Nothing is stored for a caller, and nothing names an incarnation. Each call goes to the pair that its member has when
 //! it is sent, and is looked up as it runs.
 
-use vatkeep_abi::{Code, Effect, Moment, RESTORE_GRANT, Rejection};
+use vatkeep_abi::{Code, Effect, Moment, RESTORE_GRANT, REVIVE_GRANT, Rejection};
 use vatkeep_wire::KernelId;
 
 use super::VatStep;
@@ -48,7 +48,7 @@ impl VatStep<'_> {
     fn granting_vat(&self, vat: &str, name: &str) -> Result<VatId, Rejection> {
         let id =
             *self.vats.by_name.get(vat).ok_or_else(|| no_such_grant("its kernel has no vat of that name"))?;
-        if name == RESTORE_GRANT {
+        if name == RESTORE_GRANT || name == REVIVE_GRANT {
             return Err(no_such_grant("its vat grants nothing by that name"));
         }
         Ok(id)
@@ -68,6 +68,12 @@ impl VatStep<'_> {
             }
             found => Ok((id, found?)),
         }
+    }
+
+    /// The object that the vat of this name has for [`REVIVE_GRANT`].
+    pub(crate) fn reviver(&mut self, vat: &str) -> Option<(VatId, ObjectId)> {
+        let id = *self.vats.by_name.get(vat)?;
+        Some((id, self.grant_of(id, REVIVE_GRANT).ok()?))
     }
 
     /// The mark of the history has changed.

@@ -29,6 +29,9 @@ pub(crate) struct Memory {
     revoked: Vec<UrlId>,
     ended: Vec<UrlId>,
     pinned: BTreeSet<UrlId>,
+    deeds: Vec<Vec<u8>>,
+    /// The boots that have turned out to lack no list.
+    cleared: Vec<u64>,
     sources: BTreeSet<UrlId>,
     kept: BTreeSet<UrlId>,
     shown: BTreeMap<String, BTreeSet<UrlId>>,
@@ -45,6 +48,7 @@ impl Memory {
             Line::Revoked(urls) => memory.revoked.extend(urls),
             Line::Ended(urls) => memory.ended.extend(urls),
             Line::Pinned(urls) => memory.pinned.extend(urls),
+            Line::Deed(deed) => memory.deeds.extend(hex::decode(deed)),
             Line::EndedSources(urls) => memory.sources.extend(urls),
             Line::Kept(urls) => memory.kept.extend(urls),
             Line::Shown(to, urls) => memory.shown.entry(to).or_default().extend(urls),
@@ -72,6 +76,8 @@ impl Memory {
     pub fn tell(self, kernel: &mut Kernel) {
         // First, since a URL that ends below would look lost.
         let taken_back = BTreeSet::from_iter(self.revoked.iter().chain(&self.ended).copied());
+        self.cleared.into_iter().for_each(|boot| kernel.clear_doubt(boot));
+        kernel.recall_deeds(&self.deeds, Some(&taken_back));
         kernel.recall_pins(&self.pinned, &taken_back);
         self.revoked.into_iter().for_each(|id| kernel.recall_revocation(id));
         self.ended.into_iter().for_each(|id| kernel.recall_end(id));
@@ -159,13 +165,42 @@ impl Shared {
         ids
     }
 
+    pub(super) async fn offer_deeds(self: Arc<Self>) -> Result<()> {
+        let deeds = self.with_dir(Memory::read).await?.deeds;
+        self.mailbox.send(Input::Kernel(KernelInput::Deeds(deeds)));
+        Ok(())
+    }
+
+    /// Those of these boots that would have found the lists whole, had they read these copies'. `history` ends with this one.
+    async fn cleared(
+        self: &Arc<Self>,
+        boots: &BTreeSet<u64>,
+        history: &[u64],
+        copies: &[u64],
+    ) -> Result<Vec<u64>> {
+        let (read, coverage) = (self.whole_lists(copies).await, self.with_dir(Coverage::read).await?);
+        let is_cleared =
+            |&at: &usize| boots.contains(&history[at]) && coverage.unlisted(&history[..at], &read).is_empty();
+        Ok((1..history.len()).filter(is_cleared).map(|at| history[at]).collect())
+    }
+
     /// If a restored store booted without them, tells it what each lists as soon as that can be read.
-    pub(super) async fn hear_the_other_copies(self: &Arc<Self>) -> Result<()> {
+    pub(super) async fn hear_the_other_copies(
+        self: &Arc<Self>,
+        boot: u64,
+        ends: &[(u64, u64)],
+    ) -> Result<()> {
+        let history = Vec::from_iter(ends.iter().map(|&(its, _)| its).chain([boot]));
         let mut heard = self.fetch_from_each(self.other_copies()).await;
         let (boots, mut told) = (self.with_dir(unheard).await?, None);
         while !boots.is_empty() && self.is_serving() {
+            let left = Vec::from_iter(self.other_copies().into_iter().filter(|copy| !heard.contains(copy)));
             if told.replace(heard.len()) != Some(heard.len()) {
-                let (memory, (done, is_done)) = (self.with_dir(Memory::read).await?, oneshot::channel());
+                let mut memory = self.with_dir(Memory::read).await?;
+                if left.is_empty() {
+                    memory.cleared = self.cleared(&boots, &history, &heard).await?;
+                }
+                let (done, is_done) = oneshot::channel();
                 self.mailbox.send(Input::Kernel(KernelInput::Recall(memory.into(), done)));
                 is_done.await?;
                 // Its answer waits until all that is durable.
@@ -179,7 +214,6 @@ impl Shared {
                     sleep(RETRY_EVERY).await;
                 }
             }
-            let left = Vec::from_iter(self.other_copies().into_iter().filter(|copy| !heard.contains(copy)));
             if left.is_empty() {
                 self.spread(boots.into_iter().map(Line::Heard));
                 break;

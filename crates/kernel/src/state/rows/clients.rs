@@ -16,6 +16,15 @@ pub(crate) struct Url {
     pub lease: Option<(u64, u64)>,
 }
 
+impl Url {
+    /// A restore has lost its object, which its vat [may give again](crate::clients). Release 0.7 takes it for revoked.
+    pub const LOST: Self = Self { target: None, lease: None };
+
+    pub fn is_lost(&self) -> bool {
+        self.target.is_none() && self.lease.is_none()
+    }
+}
+
 /// What the idempotency keys of one URL may still give.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct UrlKeys {
