@@ -1,6 +1,6 @@
 # Giving a lost pinned URL again, where a whole list survives
 
-A design, with no code and no test. It covers a lost store whose `urls.revoked` survives, and a restore to an earlier time. Nothing covers the [loss of every list](../bugs/pinned-url-dies-in-a-restore.md#why-there-is-no-whole-cure).
+A design that was never built, since [a simpler one](../pinned-urls-are-given-again.md) was. It covers a lost store whose `urls.revoked` survives, and a restore to an earlier time. Nothing covers the [loss of every list](../bugs/pinned-url-dies-in-a-restore.md#why-there-is-no-whole-cure).
 
 Two kinds of revocation must be heeded, and each is already recorded outside the store. The kernel's are in `urls.revoked`, and a party's own are in its log at the directory.
 The [first trial](pins-in-the-log.patch) had the party decide alone. Here each decides its half, and a URL comes back only if both agree.
@@ -18,14 +18,3 @@ The [first trial](pins-in-the-log.patch) had the party decide alone. Here each d
 | Made a teller twice, so that its revocation missed | One ID names it in every history (1, 5). |
 | Would let a URL escape a withdrawal | Its sources are listed (3, 4). |
 | Put tokens at the directory | Only a hash is kept, and not there (3). |
-
-## What is left
-
-Only the set of lost pins exists, in `operate/lost_urls.rs`. The rest is:
-
-- Two calls from the kernel to a vat, which is a new version of the ABI, with the SDKs' side of it. A vat that lacks them keeps today's behaviour.
-- Gift IDs in the escrow and the ledger, with a migration for objects and logs that have fingerprints. A bank's and a hub's objects need the same.
-- A table of URLs by hash, which `url list`, `url revoke`, a withdrawal and the graph's recount must all see.
-- Deciding what a pin does while the directory is away. Today it succeeds.
-- Refusing step 5 after `open_without '"directory"'`, since that may have undone a revocation.
-- Tests: the three of the first trial on real kernels, a withdrawal before and after the restore, and a list that went back in its own file, which would now revive more than it does today.

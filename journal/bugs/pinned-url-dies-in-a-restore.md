@@ -1,14 +1,15 @@
-# A pinned teller, desk or reader dies in a restore (open)
+# A pinned teller, desk or reader dies in a restore
 - **Found by:** the independent test of admitted faults (admitted/42).
 - **How it showed:** `UnknownUrl`, if it was made after the backup. The message gave four causes, none of them true, and the operator was told nothing.
 - **Cause:** The object and its URL are only rows of the store.
-- **Fixed part:** Each `UnknownUrl` of a restored kernel names the last restore and its backup, and says what to do. It does so for good, since a pin has no end. Anyone who can reach the port learns those two times.
+- **Cure:** [the kernel lists a sealed deed at each pin](../pinned-urls-are-given-again.md), and asks the vat for the object.
+- **For any other URL:** Each `UnknownUrl` of a restored kernel names the last restore and its backup, and says what to do. It does so for good, since a pin has no end. Anyone who can reach the port learns those two times.
   A restored store keeps the pins that `urls.revoked` lists, that it lacks and that were not taken back (`operate/lost_urls.rs`). `url lost` names them, `check` warns, and with no whole list `url lost` and `url keep` say that there may be others.
   Roots and imports are pinned from birth, and were in no list, so now they are.
   `url dismiss` lists each as ended. Otherwise the next restore would name it again, and a later backup would revive it beside its replacement.
 - **Not done:** Naming pins from an archive's log after `--at`. That takes a second restore, to the archive's end, and tells more only if every list is lost too.
-- **Left:** The URL itself. If a whole list survives, there is [a design](../alternatives/pins-given-again.md) that has not been built. If none does, no cure is safe, as follows.
-- **Test:** crates/cli/tests/commands/lost_urls.rs for the fixed part. lab/known/admitted/42 is expected to fail.
+- **Left:** With no whole list, no cure is safe, as follows.
+- **Test:** crates/cli/tests/commands/revived_urls.rs and lost_urls.rs.
 
 ## Why there is no whole cure
 

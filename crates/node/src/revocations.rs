@@ -12,7 +12,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -111,6 +111,8 @@ pub(crate) struct Revocations {
     saved: AtomicU64,
     /// How much of each other copy's file has been merged.
     offsets: Mutex<HashMap<u64, usize>>,
+    /// See [`UrlNews::wants_deeds`].
+    is_offer_due: AtomicBool,
     census: Mutex<Option<AbortHandle>>,
 }
 
@@ -242,7 +244,7 @@ impl Shared {
             shared,
             closings,
         } = news;
-        if wants_deeds {
+        if wants_deeds && !self.office.revocations.is_offer_due.swap(true, SeqCst) {
             self.side.spawn(self.clone().offer_deeds());
         }
         let any = |urls: Vec<UrlId>| Some(urls).filter(|urls| !urls.is_empty());

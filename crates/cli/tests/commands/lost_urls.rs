@@ -1,12 +1,29 @@
-//! A URL that was given after the backup is lost. Its holder and the operator are told so.
+//! A URL that was given after the backup is lost, unless its vat [gives it again](crate::revived_urls). Its holder and the operator are told so.
 
 use std::fs;
 
-use crate::harness::{At, Workshop};
-use crate::revocations::{create, id, lose_and_restore, reader, restore, three_copies, until_listed};
+use vatkeep_local::Network;
 
-async fn pinned_reader(at: &At) -> String {
-    let url = reader(at, "ledger").await;
+use crate::harness::{At, Workshop};
+use crate::revocations::{id, lose_and_restore, restore, three_copies, until_listed};
+
+async fn deploy_probe(network: &Network) {
+    network.deploy(0, "probe", vatkeep_vats::PROBE, serde_json::json!([])).await.unwrap();
+}
+
+async fn create(shop: &mut Workshop) -> (Network, At) {
+    let (network, at, _) = crate::revocations::create(shop).await;
+    deploy_probe(&network).await;
+    (network, at)
+}
+
+/// Its object has no deed.
+async fn make(at: &At) -> String {
+    at.call("probe make").await["$ref"].as_str().unwrap().into()
+}
+
+async fn pinned(at: &At) -> String {
+    let url = make(at).await;
     at.ok(format_args!("url pin {url}")).await;
     url
 }
@@ -24,12 +41,12 @@ fn time_after(text: &str, words: &str) -> i64 {
 async fn the_holder_of_a_lost_url_is_told_of_the_restore_and_what_to_do() {
     let mut shop = Workshop::new();
     let began = jiff::Timestamp::now().as_second();
-    let (network, at, _) = create(&mut shop).await;
+    let (network, at) = create(&mut shop).await;
     let stranger = at.run(format_args!("call {} summary", "ab".repeat(16))).await.err;
     assert!(stranger.contains("UnknownUrl") && !stranger.contains("restored"), "{stranger}");
     at.ok("backup saved").await;
     let saved = jiff::Timestamp::now().as_second();
-    let url = pinned_reader(&at).await;
+    let url = pinned(&at).await;
     restore(&network, &at, "saved").await;
     at.ok("stop").await;
     network.start_all().await.unwrap();
@@ -46,13 +63,13 @@ async fn the_holder_of_a_lost_url_is_told_of_the_restore_and_what_to_do() {
 #[tokio::test]
 async fn the_operator_is_told_just_which_pinned_urls_were_lost_until_they_are_dismissed() {
     let mut shop = Workshop::new();
-    let (network, at, _) = create(&mut shop).await;
-    let (kept, pinned_later) = (pinned_reader(&at).await, reader(&at, "ledger").await);
+    let (network, at) = create(&mut shop).await;
+    let (kept, pinned_later) = (pinned(&at).await, make(&at).await);
     at.ok("backup older").await;
     at.ok(format_args!("url pin {pinned_later}")).await;
-    let (made, revoked) = (pinned_reader(&at).await, pinned_reader(&at).await);
+    let (made, revoked) = (pinned(&at).await, pinned(&at).await);
     let root = at.ok("vat deploy other example:ledger").await;
-    let _leased = reader(&at, "ledger").await;
+    let _leased = make(&at).await;
     at.ok(format_args!("url revoke {revoked} --yes")).await;
     at.ok("backup newer").await;
     let mut expected = [id(&made), id(&root)];
@@ -90,9 +107,9 @@ fn u64_of(id: &str) -> u64 {
 #[tokio::test]
 async fn a_later_backup_that_has_a_lost_url_gives_it_back() {
     let mut shop = Workshop::new();
-    let (network, at, _) = create(&mut shop).await;
+    let (network, at) = create(&mut shop).await;
     at.ok("backup older").await;
-    let made = pinned_reader(&at).await;
+    let made = pinned(&at).await;
     at.ok("backup newer").await;
     restore(&network, &at, "older").await;
     assert_eq!(lost(&at).await, [id(&made)]);
@@ -105,12 +122,12 @@ async fn a_later_backup_that_has_a_lost_url_gives_it_back() {
 async fn with_no_whole_list_the_operator_is_told_that_others_may_be_lost() {
     for is_copy_saved in [false, true] {
         let mut shop = Workshop::new();
-        let (network, at, _) = create(&mut shop).await;
+        let (network, at) = create(&mut shop).await;
         at.ok("backup saved").await;
-        let listed = pinned_reader(&at).await;
+        let listed = pinned(&at).await;
         let (list, copy) = (at.0.join("urls.revoked"), at.0.join("copy"));
         fs::copy(&list, &copy).unwrap();
-        pinned_reader(&at).await;
+        pinned(&at).await;
         at.ok("stop").await;
         if is_copy_saved { fs::rename(&copy, &list) } else { fs::remove_file(&list) }.unwrap();
         restore(&network, &at, "saved").await;
@@ -128,7 +145,7 @@ async fn with_no_whole_list_the_operator_is_told_that_others_may_be_lost() {
 #[tokio::test]
 async fn a_kernel_that_begins_again_with_no_backup_says_that_its_urls_are_lost() {
     let mut shop = Workshop::new();
-    let (network, at, _) = create(&mut shop).await;
+    let (network, at, _) = crate::revocations::create(&mut shop).await;
     let root = at.ok("vat url ledger").await;
     network.wipe(network.slots()[0]).unwrap();
     at.ok("incarnation new --yes").await;
@@ -143,11 +160,11 @@ async fn a_kernel_that_begins_again_with_no_backup_says_that_its_urls_are_lost()
 async fn a_lost_url_that_only_other_copies_list_is_named() {
     let (network, first, away) = three_copies().await;
     let at = At(network.dir(away));
-    first.ok("vat deploy ledger example:ledger").await;
+    deploy_probe(&network).await;
     let backup = format!("{:?}", network.root().join("saved"));
     first.ok(format_args!("backup {backup}")).await;
     network.kill(away);
-    let made = pinned_reader(&first).await;
+    let made = pinned(&first).await;
     until_listed(&first, &id(&made)).await;
     lose_and_restore(&network, &at, &format!("{backup} --new-incarnation")).await;
     network.start_all().await.unwrap();

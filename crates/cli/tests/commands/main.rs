@@ -27,6 +27,7 @@ mod reapply;
 mod record;
 mod recovery;
 mod remote;
+mod revived_urls;
 mod revocations;
 mod roster;
 mod roster_files;

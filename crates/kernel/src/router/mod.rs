@@ -109,7 +109,13 @@ impl Kernel {
         match mail {
             ToKernel::Job(work) => self.add_job(work),
             ToKernel::Deed(deed) => self.record(*deed),
-            ToKernel::Watch(result, by) => self.operator.set_caller(result, by),
+            ToKernel::Watch(result, by) => {
+                // It may have been the call that gave a vat its past back.
+                if by.is_none() {
+                    self.offer_lost_urls();
+                }
+                self.operator.set_caller(result, by)
+            }
             ToKernel::UrlLost(id, is_lost) => self.operator.set_url_lost(id, is_lost),
             ToKernel::Fence => {
                 PairStep::of(self).close_every_link();

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 use anyhow::Result;
@@ -166,6 +166,8 @@ impl Shared {
     }
 
     pub(super) async fn offer_deeds(self: Arc<Self>) -> Result<()> {
+        sleep(RETRY_EVERY).await;
+        self.office.revocations.is_offer_due.store(false, SeqCst);
         let deeds = self.with_dir(Memory::read).await?.deeds;
         self.mailbox.send(Input::Kernel(KernelInput::Deeds(deeds)));
         Ok(())

@@ -1,0 +1,202 @@
+//! A teller, desk or reader that was pinned after the backup works again, unless it was taken back in any way.
+
+use std::{fs, net::SocketAddr};
+
+use serde_json::json;
+use vatkeep_local::{Network, Options};
+
+use crate::dropped::pays;
+use crate::harness::{At, Workshop, World, eventually};
+use crate::remote::{Person, open_port};
+use crate::revocations::id;
+
+/// An escrow and its ledger, whose directory is at another kernel. The backup `saved` has nothing that was given out.
+struct Bank {
+    network: Network,
+    at: At,
+    shop: Workshop,
+    port: [SocketAddr; 1],
+}
+
+impl Bank {
+    async fn new() -> Self {
+        let network = Network::create(Options { kernels: 2, copies: 1, ..World::options() }).unwrap();
+        let (at, other, mut shop) = (At(network.dir(0)), At(network.dir(1)), Workshop::new());
+        let port = [open_port(&mut shop, &at)];
+        [&at, &other].iter().for_each(|at| crate::harness::share_code(&at.0));
+        network.start_all().await.unwrap();
+        other.ok("vat deploy directory example:directory").await;
+        let directory = other.call("directory address").await;
+        for party in ["ledger", "escrow"] {
+            at.ok(format_args!("vat deploy {party} example:{party}")).await;
+            at.ok(format_args!("call {party} enrol '{directory}'")).await;
+        }
+        at.ok("call ledger open_accounts 1 2 500").await;
+        let mandate = at.call(r#"ledger mandate own '{"debit":[[1,2]],"limit":99}'"#).await;
+        at.ok(format_args!("call escrow connect own '{mandate}'")).await;
+        at.ok("backup saved").await;
+        Self { network, at, shop, port }
+    }
+
+    async fn pinned(&self, call: &str) -> String {
+        let url = self.at.call(call).await["$ref"].as_str().unwrap().to_owned();
+        self.at.ok(format_args!("url pin {url}")).await;
+        url
+    }
+
+    async fn teller(&self, account: u64) -> String {
+        self.pinned(&format!("escrow teller own [[{account},{account}]]")).await
+    }
+
+    async fn restore(&self, backup: &str) {
+        self.network.wipe(self.network.slots()[0]).unwrap();
+        self.at.ok(format_args!("restore {backup} --new-incarnation --yes")).await;
+        self.network.start(self.network.slots()[0]).unwrap();
+        self.at.until("status", "incarnation").await;
+    }
+
+    async fn until_answered(&self) {
+        let is_answered = async || self.at.rows("url list").await.iter().all(|row| row["kind"] != "lost");
+        eventually("the vats had answered for each URL", is_answered).await;
+    }
+
+    async fn recover(&self, backup: &str) {
+        self.restore(backup).await;
+        self.until_answered().await;
+        for party in ["ledger", "escrow"] {
+            self.at.until(format_args!("call {party} recovery"), r#""waits_for":[]"#).await;
+        }
+    }
+
+    async fn lost(&self) -> Vec<String> {
+        self.at.rows("url lost").await.iter().map(|row| row["id"].as_str().unwrap().into()).collect()
+    }
+
+    async fn assert_ended(&self, url: &str, why: &str) {
+        self.at.refuses(format_args!("call {url} anything"), why).await;
+    }
+
+    async fn revoke_teller(&self, url: &str) {
+        self.at.ok(format_args!("call escrow revoke_teller '{}'", json!({ "$ref": url }))).await;
+    }
+}
+
+#[tokio::test]
+async fn what_was_pinned_after_the_backup_works_after_each_restore_unless_it_was_revoked() {
+    let bank = Bank::new().await;
+    let at = &bank.at;
+    let (teller, of_another) = (bank.teller(1).await, bank.teller(2).await);
+    let (desk, reader) = (bank.pinned("escrow desk").await, bank.pinned("ledger reader").await);
+    let (at_kernel, at_party) = (bank.teller(1).await, bank.teller(1).await);
+    let leased = at.call("escrow teller own [[1,1]]").await["$ref"].as_str().unwrap().to_owned();
+    at.ok(format_args!("url revoke {at_kernel} --yes")).await;
+    bank.revoke_teller(&at_party).await;
+    let list = fs::read_to_string(at.0.join("urls.revoked")).unwrap();
+    assert!(list.contains("deed") && !list.contains(&teller[teller.len() - 26..]), "{list}");
+
+    for backup in ["saved", "revived", "saved"] {
+        bank.recover(backup).await;
+        assert!(pays(at, &teller).await && !pays(at, &of_another).await, "{backup}");
+        at.ok(format_args!("call {desk} lookup none")).await;
+        at.ok(format_args!("call {reader} summary")).await;
+        bank.assert_ended(&at_kernel, "UnknownUrl").await;
+        bank.assert_ended(&leased, "UnknownUrl").await;
+        bank.assert_ended(&at_party, "Revoked").await;
+        assert!(bank.lost().await.is_empty());
+        at.run("backup revived").await;
+    }
+}
+
+#[tokio::test]
+async fn a_teller_that_was_made_twice_is_revoked_in_every_backup() {
+    let bank = Bank::new().await;
+    let (at_kernel, at_party) = (bank.teller(1).await, bank.teller(1).await);
+    bank.at.ok("backup first").await;
+    bank.recover("saved").await;
+    assert!(pays(&bank.at, &at_party).await);
+    bank.at.ok(format_args!("url revoke {at_kernel} --yes")).await;
+    bank.revoke_teller(&at_party).await;
+    let witness = bank.teller(1).await;
+    for backup in ["first", "saved"] {
+        bank.recover(backup).await;
+        assert!(pays(&bank.at, &witness).await, "{backup}");
+        assert!(!pays(&bank.at, &at_kernel).await && !pays(&bank.at, &at_party).await, "{backup}");
+    }
+}
+
+#[tokio::test]
+async fn a_url_that_waits_for_its_vat_outlasts_a_restart_and_can_be_revoked() {
+    let bank = Bank::new().await;
+    let (teller, by_holder, by_id) = (bank.teller(1).await, bank.teller(1).await, bank.teller(1).await);
+    let [own, directory] = bank.network.slots()[..] else { unreachable!() };
+    bank.network.kill(directory);
+    bank.restore("saved").await;
+    let told = bank.at.run(format_args!("call {teller} anything --timeout 1")).await.err;
+    assert!(told.contains("will work again once its vat has recovered"), "{told}");
+    bank.at.ok(format_args!("url revoke {by_holder} --yes")).await;
+    bank.at.ok(format_args!("url revoke {} --yes", id(&by_id))).await;
+    bank.network.kill(own);
+    bank.network.start_all().await.unwrap();
+    eventually("it paid", async || pays(&bank.at, &teller).await).await;
+    bank.assert_ended(&by_holder, "UrlRevoked").await;
+    bank.assert_ended(&by_id, "UrlRevoked").await;
+}
+
+#[tokio::test]
+async fn a_withdrawal_before_or_after_the_restore_takes_back_what_was_made_since_the_backup() {
+    let bank = Bank::new().await;
+    let mut tellers = Vec::new();
+    for name in ["ada", "bob"] {
+        let person = Person::admit(&bank.shop, &bank.at, name, "admin", &bank.port).await;
+        let root = person.ok("vat url escrow").await;
+        tellers.push(bank.pinned(&format!("{root} teller own [[1,1]]")).await);
+        if name == "ada" {
+            bank.at.ok("operator withdraw ada --yes").await;
+        }
+    }
+    let others = bank.teller(1).await;
+    bank.recover("saved").await;
+    assert!(!pays(&bank.at, &tellers[0]).await && pays(&bank.at, &tellers[1]).await);
+    bank.at.ok("operator withdraw bob --yes").await;
+    bank.assert_ended(&tellers[1], "UrlRevoked").await;
+    bank.recover("saved").await;
+    assert!(!pays(&bank.at, &tellers[1]).await && pays(&bank.at, &others).await);
+}
+
+#[tokio::test]
+async fn a_list_that_may_lack_a_revocation_gives_nothing_back_even_to_a_later_backup() {
+    let bank = Bank::new().await;
+    let revoked = bank.teller(1).await;
+    let (list, copy) = (bank.at.0.join("urls.revoked"), bank.at.0.join("copy"));
+    fs::copy(&list, &copy).unwrap();
+    bank.at.ok(format_args!("url revoke {revoked} --yes")).await;
+    bank.network.kill(bank.network.slots()[0]);
+    fs::rename(&copy, &list).unwrap();
+    bank.restore("saved").await;
+    bank.at.ok("url keep --yes").await;
+    bank.at.ok("backup later").await;
+    let since = bank.teller(1).await;
+    bank.restore("later").await;
+    eventually("it paid", async || pays(&bank.at, &since).await).await;
+    bank.assert_ended(&revoked, "UnknownUrl").await;
+    assert_eq!(bank.lost().await, [id(&revoked)]);
+    bank.at.ok("url dismiss --yes").await;
+    bank.until_answered().await;
+}
+
+#[tokio::test]
+async fn a_vat_that_was_deployed_after_the_backup_is_asked_once_it_has_its_key_again() {
+    let bank = Bank::new().await;
+    let at = &bank.at;
+    let directory = At(bank.network.dir(1)).call("directory address").await;
+    let root = at.ok("vat deploy late example:ledger").await;
+    at.ok(format_args!("call late enrol '{directory}'")).await;
+    let (reader, key) = (bank.pinned("late reader").await, at.call("late recovery_key").await);
+    bank.restore("saved").await;
+    bank.assert_ended(&reader, "UnknownUrl").await;
+    assert!(bank.lost().await.contains(&id(&reader)));
+    at.ok("vat deploy late example:ledger").await;
+    at.ok(format_args!("call late enrol '{directory}' '{key}'")).await;
+    at.until(format_args!("call {reader} summary"), "accounts").await;
+    assert_eq!(bank.lost().await, [id(&root)]);
+}

@@ -1,0 +1,23 @@
+# A pinned URL is given again after a restore
+
+**Problem.** A teller, desk or reader that was made after the backup [died in a restore](bugs/pinned-url-dies-in-a-restore.md), though it was pinned, and its customer needed a new one.
+It must come back only if neither the kernel's lists nor the party's log has taken it back.
+
+**Chosen.** A vat stores a *deed* with such an object, as a map entry. At a pin the kernel seals the token, the deed and the URL's sources under the store's secret, and lists that in `urls.revoked`.
+A restored store gives each such URL that it has never had a row with no target, and calls `revive(deed)` at an object that the vat has granted. The vat answers with the object, or null if it was revoked, or fails if it cannot know.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How the kernel gets the deed | It reads a row. A pin runs no crank, waits for no directory, and needs no new ABI. | [A call at each pin](alternatives/pins-given-again.md), which logs the terms at the directory. A pin would fail while that is away. |
+| What the list has of the token | The token, sealed with XChaCha20-Poly1305. The URL has a row from the first boot, so `url list`, both kinds of `url revoke` and a withdrawal work unchanged. | Its hash. Each of those would need a second table, which a copy that runs 0.7 could not replay. The cost of the choice: whoever has both the list and an older backup has the newer pinned tokens too. |
+| What the row is meanwhile | No target and no lease. Release 0.7 reads that as revoked. | The promise of the answer. As an argument it would reach an escrow as a promise, and 0.7 would never replace it. |
+| Who waits for the answer | A call under the empty idempotency key, so it outlasts restarts and failovers as any keyed call does | A table of open revivals |
+
+**Three ways in which a revoked URL would have come back, in drafts:**
+
+1. A list is lost, the operator keeps the URLs and takes a backup. A restore of that finds its lists whole, and an old copy of the lost list still has the deed. So the store keeps the boots that lacked a list, each deed has those of its time, and a deed from before such a boot is never used.
+   A boot that only could not reach a copy is struck out once that copy has been read.
+2. The store revokes a URL while the list's disk is full, and forgets the row a day later. A later backup then lacks the URL, and the list has only its pin. So the store keeps one small row for each URL whose deed it has listed or seen, and no list overrules it.
+3. The vat cannot answer, the holder revokes the URL and is told that there is none, and a later try succeeds. So the row stays, and that revocation counts.
+
+**Not given again:** roots, imports, objects with no deed (all that 0.7's vats made), a URL that was pinned while it was still a promise, and anything after a start with no backup, whose store has another secret. `url lost` names those.
