@@ -97,7 +97,7 @@ async fn what_was_pinned_after_the_backup_works_after_each_restore_unless_it_was
     for backup in ["saved", "revived", "saved"] {
         bank.recover(backup).await;
         assert!(pays(at, &teller).await && !pays(at, &of_another).await, "{backup}");
-        at.ok(format_args!("call {desk} lookup none")).await;
+        at.ok(format_args!("call {desk} status none")).await;
         at.ok(format_args!("call {reader} summary")).await;
         bank.assert_ended(&at_kernel, "UnknownUrl").await;
         bank.assert_ended(&leased, "UnknownUrl").await;
