@@ -3,12 +3,12 @@
 use std::{fs, net::SocketAddr};
 
 use serde_json::json;
-use vatkeep_local::{Network, Options};
+use vatkeep_local::{Network, Options, Slot};
 
 use crate::dropped::pays;
 use crate::harness::{At, Workshop, World, eventually};
 use crate::remote::{Person, open_port};
-use crate::revocations::id;
+use crate::revocations::{answer, id, reader};
 
 /// An escrow and its ledger, whose directory is at another kernel. The backup `saved` has nothing that was given out.
 struct Bank {
@@ -32,8 +32,8 @@ impl Bank {
             at.ok(format_args!("call {party} enrol '{directory}'")).await;
         }
         at.ok("call ledger open_accounts 1 2 500").await;
-        let mandate = at.call(r#"ledger mandate own '{"debit":[[1,2]],"limit":99}'"#).await;
-        at.ok(format_args!("call escrow connect own '{mandate}'")).await;
+        let mandate = at.call(r#"ledger mandate '"own"' '{"debit":[[1,2]],"limit":99}'"#).await;
+        at.ok(format_args!(r#"call escrow connect '"own"' '{mandate}'"#)).await;
         at.ok("backup saved").await;
         Self { network, at, shop, port }
     }
@@ -45,7 +45,7 @@ impl Bank {
     }
 
     async fn teller(&self, account: u64) -> String {
-        self.pinned(&format!("escrow teller own [[{account},{account}]]")).await
+        self.pinned(&format!(r#"escrow teller '"own"' [[{account},{account}]]"#)).await
     }
 
     async fn restore(&self, backup: &str) {
@@ -88,7 +88,7 @@ async fn what_was_pinned_after_the_backup_works_after_each_restore_unless_it_was
     let (teller, of_another) = (bank.teller(1).await, bank.teller(2).await);
     let (desk, reader) = (bank.pinned("escrow desk").await, bank.pinned("ledger reader").await);
     let (at_kernel, at_party) = (bank.teller(1).await, bank.teller(1).await);
-    let leased = at.call("escrow teller own [[1,1]]").await["$ref"].as_str().unwrap().to_owned();
+    let leased = at.call(r#"escrow teller '"own"' [[1,1]]"#).await["$ref"].as_str().unwrap().to_owned();
     at.ok(format_args!("url revoke {at_kernel} --yes")).await;
     bank.revoke_teller(&at_party).await;
     let list = fs::read_to_string(at.0.join("urls.revoked")).unwrap();
@@ -97,7 +97,7 @@ async fn what_was_pinned_after_the_backup_works_after_each_restore_unless_it_was
     for backup in ["saved", "revived", "saved"] {
         bank.recover(backup).await;
         assert!(pays(at, &teller).await && !pays(at, &of_another).await, "{backup}");
-        at.ok(format_args!("call {desk} status none")).await;
+        at.ok(format_args!(r#"call {desk} status '"none"'"#)).await;
         at.ok(format_args!("call {reader} summary")).await;
         bank.assert_ended(&at_kernel, "UnknownUrl").await;
         bank.assert_ended(&leased, "UnknownUrl").await;
@@ -131,7 +131,7 @@ async fn a_url_that_waits_for_its_vat_outlasts_a_restart_and_can_be_revoked() {
     let [own, directory] = bank.network.slots()[..] else { unreachable!() };
     bank.network.kill(directory);
     bank.restore("saved").await;
-    let told = bank.at.run(format_args!("call {teller} anything --timeout 1")).await.err;
+    let told = answer(&bank.at, &teller).await;
     assert!(told.contains("will work again once its vat has recovered"), "{told}");
     bank.at.ok(format_args!("url revoke {by_holder} --yes")).await;
     bank.at.ok(format_args!("url revoke {} --yes", id(&by_id))).await;
@@ -149,7 +149,7 @@ async fn a_withdrawal_before_or_after_the_restore_takes_back_what_was_made_since
     for name in ["ada", "bob"] {
         let person = Person::admit(&bank.shop, &bank.at, name, "admin", &bank.port).await;
         let root = person.ok("vat url escrow").await;
-        tellers.push(bank.pinned(&format!("{root} teller own [[1,1]]")).await);
+        tellers.push(bank.pinned(&format!(r#"{root} teller '"own"' [[1,1]]"#)).await);
         if name == "ada" {
             bank.at.ok("operator withdraw ada --yes").await;
         }
@@ -199,4 +199,37 @@ async fn a_vat_that_was_deployed_after_the_backup_is_asked_once_it_has_its_key_a
     at.ok(format_args!("call late enrol '{directory}' '{key}'")).await;
     at.until(format_args!("call {reader} summary"), "accounts").await;
     assert_eq!(bank.lost().await, [id(&root)]);
+}
+
+#[tokio::test]
+async fn a_copy_whose_list_is_read_late_only_delays_it() {
+    let network = Network::create(Options { kernels: 2, copies: 3, ..World::options() }).unwrap();
+    network.start_all().await.unwrap();
+    let (first, other) = (network.ready(0).await.unwrap(), At(network.dir(network.ready(1).await.unwrap())));
+    let at = At(network.dir(first));
+    at.ok("copies status --wait").await;
+    other.ok("vat deploy directory example:directory").await;
+    at.ok("vat deploy ledger example:ledger").await;
+    at.ok(format_args!("call ledger enrol '{}'", other.call("directory address").await)).await;
+    at.ok("backup saved").await;
+    let url = reader(&at, "ledger").await;
+    at.ok(format_args!("url pin {url}")).await;
+
+    let copy = |nth| Slot { kernel: 0, copy: (first.copy + nth) % 3 };
+    (0..3).for_each(|nth| network.wipe(copy(nth)).unwrap());
+    at.ok("restore saved --new-incarnation --yes").await;
+    let late = network.dir(copy(2)).join("urls.revoked");
+    let aside = late.with_file_name("aside");
+    fs::rename(&late, &aside).unwrap();
+    fs::create_dir(&late).unwrap();
+    (0..3).for_each(|nth| network.start(copy(nth)).unwrap());
+    at.until("url lost", &id(&url)).await;
+    at.ok("url keep --yes").await;
+    network.kill(copy(2));
+    fs::remove_dir(&late).unwrap();
+    fs::rename(&aside, &late).unwrap();
+    // The copy has only followed since, so its list lacks nothing of its own.
+    drop(fs::remove_file(late.with_file_name("urls.unlisted")));
+    network.start(copy(2)).unwrap();
+    at.until(format_args!("call {url} summary"), "accounts").await;
 }

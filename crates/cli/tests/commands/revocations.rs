@@ -53,7 +53,7 @@ pub async fn until_listed(at: &At, text: &str) {
 }
 
 /// What one try of a client is told, at this copy.
-async fn answer(at: &At, url: &str) -> String {
+pub async fn answer(at: &At, url: &str) -> String {
     let address = vatkeep_node::Dir::new(&at.0).config().unwrap().client_listen;
     let token = url.rsplit('/').next().unwrap();
     let head = format!("POST /v1/refs/{token}/summary HTTP/1.1\r\nHost: kernel\r\nConnection: close");
@@ -295,9 +295,8 @@ async fn a_withdrawal_on_an_older_backup_holds_in_a_newer_one() {
     at.ok(format_args!("operator withdraw ada --yes --keep {}", id(&spared))).await;
     until_listed(&at, "settled").await;
     restore(&network, &at, "newer").await;
-    for url in [root, made] {
-        at.refuses(format_args!("url pin {url}"), "UnknownUrl").await;
-    }
+    at.refuses(format_args!("url pin {root}"), "UnknownUrl").await;
+    at.refuses(format_args!("url pin {made}"), "UrlRevoked").await;
     at.refuses("ref share other", "was closed").await;
     at.ok(format_args!("url pin {spared}")).await;
 }
