@@ -25,6 +25,10 @@ paths:
           description: The same as `key`. If both are given they must be equal. One with a comma must be in double quotes.
           schema: { $ref: "#/components/schemas/Key" }
         - $ref: "#/components/parameters/Key"
+        - name: Vatkeep-Age
+          in: header
+          description: The milliseconds since the first try under this key. If a restore since has lost the key, the call does not run again.
+          schema: { type: integer, minimum: 0 }
         - name: wait
           in: query
           description: Answer 202 if the call is still open after this many seconds. It needs a key.
@@ -206,7 +210,7 @@ components:
         application/json: { schema: { $ref: "#/components/schemas/Failure" } }
     BadRequest: { description: "`BadRequest` or `TooDeep`.", content: *failure }
     Unknown: { description: "`UnknownUrl`, `UnknownKey` or `NoSuchRoute`.", content: *failure }
-    KeyReused: { description: "`KeyReused`: the key belongs to another method or other arguments.", content: *failure }
+    KeyReused: { description: "`KeyReused`: the key belongs to another method or other arguments. `KeyLost`: a restore has lost it.", content: *failure }
     UrlRevoked: { description: "`UrlRevoked`.", content: *failure }
     TooLarge: { description: "`TooLarge`.", content: *failure }
     Rejected: { description: The final outcome of the call or promise is a rejection., content: *failure }
@@ -278,6 +282,7 @@ components:
             - UrlRevoked
             - UnknownKey
             - KeyReused
+            - KeyLost
             - Busy
             - NotLeader
             - Unavailable

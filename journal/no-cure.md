@@ -20,6 +20,7 @@ an independent reader to refute. Those that stood are in [the known issues](../d
 | A reference dies with its giver | The giver gave it to no one, so the object must be collected. | The giver added a taker and handed it on, while cut off from the home. |
 | A fulfilled promise is in doubt, or waits | The call that was pipelined on it may yet arrive, and a later one must not overtake it. | It never will. One object has one local ID, so calls by way of the promise cannot be held apart. |
 | A URL from after the backup, with every list lost | Its holder revoked it during a cut, so a thief who has it must be refused. | No one revoked it. This one has had no second reader. |
+| A repeat with no age runs again | The key is new, and first comes after the restore. | It came after the backup too, and only the lost store knew. |
 | `urls.revoked` goes back too | Nothing was revoked since the image. | Something was, and no other machine lists it. |
 | Two flattened fields take one number | The type is a tagged enum whose variant flattens a struct with an amount. | That struct is flattened once more, beside a float of the same name. Both make the same calls and errors on every input. To write the result out and compare needs `Serialize` of every result, and WebAssembly has no flag for an inexact cast. |
 
@@ -35,7 +36,7 @@ Four more need no second run:
 
 | Claim | The cure that the reader found |
 |---|---|
-| A lost key cannot be told from a new one | Its client knows. A repeat could carry the age of its first try, and a restored kernel refuse an unknown key that is older than its restore. It stands for a bare key. |
+| A lost key cannot be told from a new one | Its client knows. A repeat now [carries the age](bugs/lost-key-looked-unused.md) of its first try. It stands for a bare key. |
 | A rolled-back disk cannot name where histories part | "Nothing is shared" is always safe while nothing is pruned, and a running hash in each cursor would prove an earlier one. |
 | A line's time is lost beside its escrow | A witness or the other ledger has the try, and lines could be dated by the decision that is sealed there. |
 | A payment that has left cannot be overtaken | The bank is beside its ledger, and can have that turn the offer back when a higher priority joins. |

@@ -8,11 +8,11 @@ import uuid
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, Cluster, eventually
+from cluster import PATIENCE_S, ROOT, Cluster, eventually
 from drive import COMMANDS, Banks, Driver, Failed
 from proxies import Collector, Proxy
 
-from vatkeep import Ref
+from vatkeep import Ref, new_key
 
 pytestmark = pytest.mark.parametrize("language", COMMANDS)
 
@@ -141,6 +141,47 @@ def test_a_call_that_times_out_can_be_found_by_its_key(kernel, language):
     assert client.do("is_pending", ticket, None) is True
     client.call(probe, "release", "also")
     assert client.do("outcome", ticket, None) == "also"
+
+
+def test_a_repeat_whose_key_a_restore_has_lost_is_in_doubt_and_does_not_run(kernel, language, tmp_path):
+    client, probe = Driver(kernel, language, kernel.addresses()), kernel.deploy_probe()
+    hasty = Driver(kernel, language, kernel.addresses(), timeout_s=2)
+    second = Ref(kernel.operate(0, "vat", "deploy", "second", ROOT / "crates/vats/wasm/probe.wasm"))
+    kept = new_key()
+    assert client.call(probe, "add", 1, key=kept) == 1
+    kernel.operate(0, "backup", tmp_path / "saved")
+    lost = new_key()
+    assert client.call(probe, "add", 1, key=lost) == 2
+    still_open = client.begin("call", probe, "hold", [], None)
+    with fails("OutcomeUnknown TimedOut in_doubt"):
+        hasty.call(second, "hold", key="own")
+
+    kernel.restore(0, tmp_path / "saved")
+
+    with fails("OutcomeUnknown KeyLost in_doubt"):
+        still_open.result(PATIENCE_S)
+    with fails("OutcomeUnknown KeyLost in_doubt"):
+        hasty.call(second, "hold", key="own")
+    other = Driver(kernel, language, kernel.addresses())
+    with fails("OutcomeUnknown KeyLost in_doubt"):
+        other.call(probe, "add", 1, key=lost)
+    assert other.call(probe, "add", 1, key=kept) == 1
+    assert [other.call(probe, "add", 1), other.call(probe, "add", 1, key="new")] == [2, 3]
+
+
+def test_a_payment_whose_key_a_restore_has_lost_reaches_the_escrow_again(tmp_path, language):
+    with Cluster(tmp_path, kernels=3) as cluster:
+        banks = Banks(cluster, language, 1, 100)
+        cluster.operate(0, "backup", tmp_path / "saved")
+        cluster.signal(2, signal.SIGSTOP)
+        payment = banks.hub.begin("settle", banks.escrow, banks.hub.do("new_id"), *banks.tellers, 1, 7)
+        eventually(lambda: banks.drivers[0].do("balance", banks.ledgers[0], 1)["held"])
+
+        cluster.restore(0, tmp_path / "saved")
+        cluster.signal(2, signal.SIGCONT)
+
+        with fails("Rejected Threw in_doubt .* yet to recover"):
+            payment.result(PATIENCE_S)
 
 
 def test_a_call_that_reached_no_kernel_did_not_run_unless_its_key_was_saved(kernel, language):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -105,6 +106,13 @@ class Cluster(ExitStack):
         with Path(self.slots[slot]["dir"], "kernel.toml").open("a") as config:
             config.write(f"\n{settings}\n")
         self.slots[slot]["pid"] = self.start("run", self.slots[slot]["dir"]).pid
+
+    def restore(self, slot: int, backup: Path) -> None:
+        """Loses a slot's store, and starts it on a backup."""
+        self.kill(slot)
+        shutil.rmtree(Path(self.slots[slot]["dir"], "store"))
+        self.operate(slot, "restore", backup, "--yes", "--new-incarnation")
+        self.restart(slot)
 
     def serve_tls(self, slot: int) -> tuple[str, Path]:
         """Restarts a slot with TLS on its client port. Gives its address and its certificate."""

@@ -1,15 +1,16 @@
 import type { ConnectionOptions } from "node:tls";
 
+import { Doubts } from "./ages.js";
 import { unsent } from "./errors.js";
-import { newId } from "./ids.js";
+import { newKey } from "./ids.js";
 import { Leader } from "./leader.js";
 import type { RefTo, Remote } from "./remote.js";
 import { Room } from "./room.js";
 import { Tries, type Route } from "./tries.js";
 import { encode, Ref } from "./values.js";
 
-/** The gateway's limit on a line, less room for its `id`. */
-const MAX_REQUEST_BYTES = (4 << 20) - 32;
+/** The gateway's limit on a line, less room for its `id` and age. */
+const MAX_REQUEST_BYTES = (4 << 20) - 64;
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const CLOSED = unsent("Unavailable", "the client was closed", false);
 
@@ -42,7 +43,7 @@ export class Client {
     { timeoutMs = 90_000, tls, traceparent }: ClientOptions = {},
   ) {
     const leader = new Leader([addresses].flat(), tls);
-    this.#route = { leader, refused: new Room(5) };
+    this.#route = { leader, refused: new Room(5), doubts: new Doubts() };
     this.#timeoutMs = timeoutMs;
     this.#traceparent = traceparent;
   }
@@ -55,13 +56,27 @@ export class Client {
 
   /** Calls a method under a fresh idempotency key, and gives its result. */
   call<T = unknown>(target: Ref, method: string, ...args: unknown[]): Promise<T> {
-    return this.#request("call", target, { method, args, key: newId() }, false);
+    return this.#request("call", target, { method, args, key: newKey() }, false);
   }
 
   /** Repeating this with the same target and key, even after a restart, gives the same outcome. */
   async callWithKey<T = unknown>(key: string, target: Ref, method: string, ...args: unknown[]): Promise<T> {
     if (typeof key !== "string") throw new TypeError("an idempotency key is text");
     return this.#request("call", target, { method, args, key }, true);
+  }
+
+  /**
+   * Calls a method that is safe to run twice, as a payment with an ID is, under this key or a fresh one. If
+   * a restore has lost the key, it runs again, where another call fails as `KeyLost`.
+   */
+  async callRepeatable<T = unknown>(
+    key: string | undefined,
+    target: Ref,
+    method: string,
+    ...args: unknown[]
+  ): Promise<T> {
+    if (key !== undefined && typeof key !== "string") throw new TypeError("an idempotency key is text");
+    return this.#request("call", target, { method, args, key: key ?? newKey() }, key !== undefined, true);
   }
 
   /** Calls a method that changes nothing, so that the kernel stores nothing. It may run more than once. */
@@ -115,6 +130,7 @@ export class Client {
     target: Ref,
     { args, ...line }: { method?: string; args?: unknown[]; key?: string; wait?: boolean },
     isKeyGiven: boolean,
+    isRepeatable = false,
   ): Promise<T> {
     if (!(target instanceof Ref))
       throw new TypeError("a request's target is a `Ref`, as from `new Ref(url)`");
@@ -128,7 +144,9 @@ export class Client {
       ...(args && { args }),
     });
     const fields = whole.slice(1, -1);
-    const tries = new Tries({ fields, key: line.key, isKeyGiven, isLookUp: op === "outcome" }, this.#route);
+    const [key, isLookUp] = [line.key, op === "outcome"];
+    const agedAt = key === undefined || isLookUp || isRepeatable ? undefined : target.token;
+    const tries = new Tries({ fields, key, isKeyGiven, isLookUp, agedAt }, this.#route);
     if (this.#isClosed) throw tries.judge(CLOSED);
     if (Buffer.byteLength(fields) > MAX_REQUEST_BYTES) {
       throw tries.judge(unsent("TooLarge", "a request may take 4 MiB of JSON", false));

@@ -36,6 +36,8 @@ export interface Stream {
   isRelayed: boolean;
   /** The kernel's ID and then its copies' addresses, if it has copies. */
   copies: string[];
+  /** When it was granted, if it takes ages. A kernel before 0.8 would refuse one. */
+  openedMs: number | undefined;
   socket: Socket;
   /** A plain close would let the system go on sending, and a request that was given up would run later. */
   reset(): void;
@@ -103,7 +105,9 @@ export function dial(
       })
         .on("upgrade", ({ headers }) => {
           const copies = headers["vatkeep-copies"]?.toString().split(" ") ?? [];
-          end({ address, term: Number(headers["vatkeep-term"] ?? 0), isRelayed, copies, socket, reset });
+          const term = Number(headers["vatkeep-term"] ?? 0);
+          const openedMs = headers["vatkeep-age"] ? performance.now() : undefined;
+          end({ address, term, isRelayed, copies, openedMs, socket, reset });
         })
         .on("response", (response) => {
           readRefusal(response).then(end, () => fail(`it is not a kernel: HTTP ${response.statusCode}`));

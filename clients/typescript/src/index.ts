@@ -2,7 +2,7 @@
 
 export { Client, PENDING, type ClientOptions } from "./client.js";
 export { OutcomeUnknown, Refused, Rejected, VatkeepError, type Effect } from "./errors.js";
-export { newId } from "./ids.js";
+export { newId, newKey } from "./ids.js";
 export * from "./payments.js";
 export type { Outside, RefTo, Remote } from "./remote.js";
 export * from "./settlement.js";

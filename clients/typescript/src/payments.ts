@@ -110,7 +110,7 @@ export class Bank extends Typed {
   }
 
   pay(order: Order): Promise<Payment> {
-    return this.call("pay", order);
+    return this.callById("pay", [order]);
   }
 
   /** With `wait`, it waits up to 20 s for an open one to end. */
@@ -123,16 +123,16 @@ export class Bank extends Typed {
   }
 
   cancel(account: Integer, id: string): Promise<Payment> {
-    return this.call("cancel", account, id);
+    return this.callById("cancel", [account, id]);
   }
 
   returnPayment(terms: Return): Promise<Payment> {
-    return this.call("return_payment", terms);
+    return this.callById("return_payment", [terms]);
   }
 
   /** A repeat says how it stands. */
   request(request: RequestToPay): Promise<RequestStatus> {
-    return this.call("request", request);
+    return this.callById("request", [request]);
   }
 
   requests(account: Integer, after?: string): Promise<Page<Payment>> {
@@ -140,11 +140,11 @@ export class Bank extends Typed {
   }
 
   accept(account: Integer, id: string): Promise<Payment> {
-    return this.call("accept", account, id);
+    return this.callById("accept", [account, id]);
   }
 
   decline(account: Integer, id: string): Promise<Payment> {
-    return this.call("decline", account, id);
+    return this.callById("decline", [account, id]);
   }
 
   statement(

@@ -186,7 +186,7 @@ export abstract class Recovering extends Typed {
 export class Escrow extends Recovering {
   /** With a saved `key`, a repeat waits for the first call's answer. Without, it gets the present status. */
   settle(settlement: Settlement, key?: string): Promise<Status> {
-    return key === undefined ? this.call("settle", settlement) : this.callWithKey(key, "settle", settlement);
+    return this.callById("settle", [settlement], key);
   }
 
   status(id: string): Promise<Status | null> {
@@ -199,7 +199,7 @@ export class Escrow extends Recovering {
   }
 
   submitFile(file: PaymentFile): Promise<FileStatus> {
-    return this.call("submit_file", file);
+    return this.callById("submit_file", [file]);
   }
 
   file(id: string): Promise<FileStatus | null> {

@@ -7,6 +7,7 @@
  * restored lately cannot speak for a key that the caller chose.
  */
 
+import type { Doubts } from "./ages.js";
 import { Connection, type Answer } from "./connection.js";
 import { isBackpressure, isOutcome, isTurnedAway, OutcomeUnknown, Refused, Rejected } from "./errors.js";
 import type { Failure, VatkeepError } from "./errors.js";
@@ -23,12 +24,15 @@ export interface Request {
   key: string | undefined;
   isKeyGiven: boolean;
   isLookUp: boolean;
+  /** Its target's token, if its repeats say how old they are. */
+  agedAt: string | undefined;
 }
 
 /** What a client's requests share. */
 export interface Route {
   leader: Leader;
   refused: Room;
+  doubts: Doubts;
 }
 
 export class Tries {
@@ -50,19 +54,26 @@ export class Tries {
   }
 
   async run(): Promise<Answer> {
-    const { leader } = this.route;
+    const { leader, doubts } = this.route;
+    const { fields, key, isKeyGiven, agedAt } = this.request;
+    let firstMs = agedAt && isKeyGiven ? doubts.firstTry(agedAt, key!) : undefined;
     for (let backoffMs = FIRST_BACKOFF_MS; ; backoffMs *= 2) {
       const connection = leader.connection ?? (await this.#find());
       let wasHeld = false;
+      const [sentMs, ageMs] = [performance.now(), (connection.stream.openedMs ?? NaN) - (firstMs ?? NaN)];
       const answer = await this.#until<Answer>((wake) => {
-        const id = connection.send(this.request.fields, wake);
+        const id = connection.send(ageMs >= 0 ? `"age_ms":${Math.ceil(ageMs)},${fields}` : fields, wake);
         return () => (wasHeld = connection.cancel(id));
       });
       if (wasHeld) throw this.judge(this.#stopped!);
-      if (!answer) throw new OutcomeUnknown(this.#stopped!, "in_doubt", this.request.key);
-      const failure = answer.error;
-      if (!failure) return answer;
-      this.#isDoubted ||= failure.effect !== "did_not_run" && !isTurnedAway(failure);
+      const failure = answer?.error;
+      if (answer && !failure) return answer;
+      this.#isDoubted ||= !failure || (failure.effect !== "did_not_run" && !isTurnedAway(failure));
+      if (agedAt && this.#isDoubted) {
+        firstMs ??= sentMs;
+        if (isKeyGiven) doubts.note(agedAt, key!, firstMs);
+      }
+      if (!failure) throw new OutcomeUnknown(this.#stopped!, "in_doubt", key);
       this.#mayBeLost ||= this.request.isKeyGiven && answer.restored !== undefined;
       if (!failure.retry || this.#foundRefusal(failure)) throw this.judge(failure);
       backoffMs = Math.min(backoffMs, isBackpressure(failure) ? LAST_BUSY_BACKOFF_MS : LAST_BACKOFF_MS);

@@ -16,8 +16,9 @@ export abstract class Typed {
     return widen(await this.client.call<T>(this.ref, method, ...args));
   }
 
-  protected async callWithKey<T>(key: string, method: string, ...args: unknown[]): Promise<T> {
-    return widen(await this.client.callWithKey<T>(key, this.ref, method, ...args));
+  /** For a method whose arguments have an ID. */
+  protected async callById<T>(method: string, args: unknown[], key?: string): Promise<T> {
+    return widen(await this.client.callRepeatable<T>(key, this.ref, method, ...args));
   }
 
   protected async read<T>(method: string, ...args: unknown[]): Promise<T> {

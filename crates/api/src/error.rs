@@ -64,6 +64,8 @@ codes! {
     UnknownKey = 404,
     /// The idempotency key was used with another method or other arguments.
     KeyReused = 409,
+    /// The call was first tried before a restore, whose backup lacks its key. It may have run, and was not run again.
+    KeyLost = 409,
     /// Backpressure.
     Busy = 429,
     /// This copy follows another, named in [`Error::leader`].
@@ -200,6 +202,7 @@ impl From<Refusal> for Error {
             Refusal::UrlRevoked => Code::UrlRevoked,
             Refusal::UnknownKey | Refusal::KeyMayBeLost { .. } => Code::UnknownKey,
             Refusal::KeyReused => Code::KeyReused,
+            Refusal::KeyLost => return Self::new(Code::KeyLost, Effect::InDoubt, refusal.to_string()),
             Refusal::Busy(busy) => {
                 let code = match busy.cause {
                     Shortage::Overload | Shortage::DoorFull | Shortage::DiskFull => Code::Busy,

@@ -28,6 +28,9 @@ pub const COPIES_HEADER: &str = "vatkeep-copies";
 pub const ANY_KERNEL: &str = "*";
 /// A process that serves also answers [`COPIES_HEADER`] with this, which is new each time that it starts.
 pub const START_HEADER: &str = "vatkeep-start";
+/// In a call over HTTP, the milliseconds since the first try under its key that may have reached a kernel. In a 101, it says
+/// that the stream takes [`RequestLine::age_ms`], which one before 0.8 would refuse.
+pub const AGE_HEADER: &str = "vatkeep-age";
 /// How long a request with `after=TERM` waits for its copy to serve in a later term.
 pub const STANDBY: Duration = Duration::from_secs(20);
 
@@ -57,6 +60,10 @@ pub struct RequestLine<'a> {
     pub method: Option<Text<'a>>,
     #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
     pub key: Option<Text<'a>>,
+    /// How long before this stream was opened the first try under `key` was sent, if it may have reached a kernel. Counted
+    /// to the opening, it is true however long the line is held up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_ms: Option<u64>,
     /// With [`Op::Outcome`]: answer only once it has settled.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wait: bool,
@@ -75,7 +82,17 @@ pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 impl<'a> RequestLine<'a> {
     pub fn bare(id: u64, op: Op) -> Self {
-        Self { id, op, target: None, method: None, key: None, wait: false, args: None, traceparent: None }
+        Self {
+            id,
+            op,
+            target: None,
+            method: None,
+            key: None,
+            age_ms: None,
+            wait: false,
+            args: None,
+            traceparent: None,
+        }
     }
 
     pub fn with_args(self, args: &'a Json) -> Self {

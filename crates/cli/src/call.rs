@@ -125,7 +125,11 @@ impl Call {
             Some(_) => client.call_with_key(target, &self.method, &arguments, &key).await,
             None => client.call_with_unused_key(target, &self.method, &arguments, &key).await,
         };
-        if outcome.as_ref().is_err_and(|error| error.effect == Effect::InDoubt && !error.is_outcome()) {
+        if outcome.as_ref().is_err_and(|error| {
+            error.effect == Effect::InDoubt
+                && !error.is_outcome()
+                && error.code != vatkeep_client::Code::KeyLost
+        }) {
             eprintln!(
                 "The call may have run. To learn its outcome, repeat it with --key {}",
                 printable(&key)

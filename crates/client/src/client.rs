@@ -14,6 +14,7 @@ use vatkeep_api::{Code, Effect, Error, Json, Ref};
 
 use crate::{
     Address, Answer, Connection, Reply, Request, Trust,
+    ages::{Doubts, FirstTry, new_key},
     connection::Failure,
     leader::Leader,
     retries::{Backoff, Refused},
@@ -34,11 +35,6 @@ impl Default for Options {
     }
 }
 
-/// A fresh idempotency key: a version 7 UUID. Keys sort in the order that they were made.
-pub fn new_key() -> String {
-    uuid::Uuid::now_v7().simple().to_string()
-}
-
 /// A client of one kernel. Clones share one pipelined connection, which is opened on first use.
 ///
 /// Concurrent calls may run in any order, since one may be retried while another is not.
@@ -46,6 +42,8 @@ pub fn new_key() -> String {
 pub struct Client {
     leader: Arc<Leader>,
     refused: Arc<Refused>,
+    /// With none, repeats carry no age.
+    doubts: Option<Arc<Doubts>>,
     timeout: Option<Duration>,
     traceparent: Option<Arc<dyn Fn() -> Option<String> + Send + Sync>>,
 }
@@ -61,6 +59,7 @@ impl Client {
         Self {
             leader: Leader::new(addresses.to_vec(), options.trust),
             refused: Arc::default(),
+            doubts: Some(Arc::default()),
             timeout: options.timeout,
             traceparent: None,
         }
@@ -80,6 +79,12 @@ impl Client {
     /// if it has one. A kernel before 0.6 refuses such a call.
     pub fn with_traceparent(&self, current: impl Fn() -> Option<String> + Send + Sync + 'static) -> Self {
         Self { traceparent: Some(Arc::new(current)), ..self.clone() }
+    }
+
+    /// The same connection, for calls that are safe to run twice, as a payment with an ID is. If a restore has lost such a
+    /// call's key, it runs again, where another fails as [`Code::KeyLost`].
+    pub fn repeatable(&self) -> Self {
+        Self { doubts: None, ..self.clone() }
     }
 
     /// Calls a method under a fresh key. `args` is a tuple, such as `&()`, `&(5,)` or `&("alice", 5)`.
@@ -186,7 +191,16 @@ impl Client {
     }
 
     async fn insist(&self, request: &Request, key: Key) -> Result<Reply, Error> {
-        let mut tries = Tries { doubted: request.is_look_up(), may_be_lost: false, open: None, last: None };
+        let given = match (request, key, &self.doubts) {
+            (Request::Call { target, key: Some(key), .. }, Key::Given, Some(doubts)) => {
+                Some((&**doubts, *target, &**key))
+            }
+            _ => None,
+        };
+        let first = given.and_then(|(doubts, target, key)| doubts.first_try(target, key));
+        let age = Age { first, sent: None, given };
+        let mut tries =
+            Tries { doubted: request.is_look_up(), may_be_lost: false, open: None, last: None, age };
         let retrying = self.retry(request, key, &mut tries);
         let ended = match self.timeout {
             Some(limit) => timeout(limit, retrying).await.ok(),
@@ -214,15 +228,18 @@ impl Client {
         })
     }
 
-    async fn retry(&self, request: &Request, key: Key, tries: &mut Tries) -> Result<Reply, Error> {
+    async fn retry(&self, request: &Request, key: Key, tries: &mut Tries<'_>) -> Result<Reply, Error> {
         let repeatable = matches!(key, Key::Needless) || !matches!(request, Request::Call { key: None, .. });
         let (mut backoff, traceparent) =
             (Backoff::new(), self.traceparent.as_ref().and_then(|current| current()));
         loop {
             let error = match self.connection().await {
                 Ok(connection) => {
-                    let open = tries.open.insert(connection.send_traced(request, traceparent.as_deref()));
+                    let first = tries.age.first.filter(|_| self.doubts.is_some());
+                    tries.age.sent = Some(FirstTry::now());
+                    let open = tries.open.insert(connection.send_try(request, traceparent.as_deref(), first));
                     let answer = poll_fn(|context| open.poll_try(context)).await;
+                    let sent = tries.age.sent.take();
                     tries.open = None;
                     tries.may_be_lost |=
                         matches!((&answer, key), (Err(Failure::AfterRestore(_)), Key::Given));
@@ -231,6 +248,7 @@ impl Client {
                         Err(Failure::Unsent(error)) => request.not_sent(error),
                         Err(Failure::Sent(error) | Failure::AfterRestore(error)) => {
                             tries.doubted |= error.effect != Effect::DidNotRun && !error.is_turned_away();
+                            tries.age.first = tries.age.first.or(sent.filter(|_| tries.doubted));
                             error
                         }
                     }
@@ -263,7 +281,7 @@ enum Key {
     Needless,
 }
 
-struct Tries {
+struct Tries<'a> {
     /// One of these tries may have been admitted.
     doubted: bool,
     /// A restore may have lost an earlier process's try.
@@ -271,4 +289,22 @@ struct Tries {
     /// The try that has yet to be answered.
     open: Option<Answer>,
     last: Option<Error>,
+    age: Age<'a>,
+}
+
+/// It is noted when dropped, since a caller may give a call up and then repeat it.
+struct Age<'a> {
+    /// The first try that may have been admitted.
+    first: Option<FirstTry>,
+    /// The one that is open.
+    sent: Option<FirstTry>,
+    given: Option<(&'a Doubts, Ref, &'a str)>,
+}
+
+impl Drop for Age<'_> {
+    fn drop(&mut self) {
+        if let Some((first, (doubts, target, key))) = self.first.or(self.sent).zip(self.given) {
+            doubts.note(target, key, first);
+        }
+    }
 }

@@ -24,6 +24,7 @@ use vatkeep_api::{
 
 use crate::{
     Address, Reply, Request, Trust,
+    ages::FirstTry,
     dial::{Ask, Greeting, dial},
     holding::{Holding, MARK_ID},
 };
@@ -165,14 +166,20 @@ impl Connection {
     /// While the kernel is behind with reading, the request is held, and dropping the answer withdraws it. After a second of
     /// standing delay it is shed, as [`Code::Busy`].
     pub fn send(&self, request: &Request) -> Answer {
-        self.send_traced(request, None)
+        self.send_try(request, None, None)
     }
 
-    pub(crate) fn send_traced(&self, request: &Request, traceparent: Option<&str>) -> Answer {
+    pub(crate) fn send_try(
+        &self,
+        request: &Request,
+        traceparent: Option<&str>,
+        first: Option<FirstTry>,
+    ) -> Answer {
         let (sender, receiver) = oneshot::channel();
         let (shared, may_be_repeat) = (self.shared(), request.may_be_repeat());
+        let age_ms = first.and_then(|first| first.age_ms(shared.greeting.ages.counted_to()?));
         let mut state = shared.state();
-        let id = match state.queue_request(request, traceparent) {
+        let id = match state.queue_request(request, traceparent, age_ms) {
             Ok(id) => id,
             Err(error) => {
                 drop(sender.send(Err(Failure::Unsent(error))));
@@ -191,13 +198,18 @@ impl Connection {
 }
 
 impl State {
-    fn queue_request(&mut self, request: &Request, traceparent: Option<&str>) -> Result<u64, Error> {
+    fn queue_request(
+        &mut self,
+        request: &Request,
+        traceparent: Option<&str>,
+        age_ms: Option<u64>,
+    ) -> Result<u64, Error> {
         if self.closed {
             return Err(Error::refused(Code::Unavailable, "the connection has closed"));
         }
         self.last_id += 1;
         let start = self.unsent.len();
-        self.queue(&request.line(self.last_id, traceparent));
+        self.queue(&request.line(self.last_id, traceparent, age_ms));
         if self.unsent.len() - start > MAX_REQUEST_BYTES {
             self.unsent.truncate(start);
             return Err(Error::refused(

@@ -56,6 +56,28 @@ pub(crate) struct Greeting {
     pub term: Option<u64>,
     /// The kernel's ID and then its copies' addresses, if it has copies.
     pub copies: Vec<String>,
+    pub ages: Ages,
+}
+
+/// What the age of a repeat is counted to.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Ages {
+    /// A kernel before 0.8 would refuse the field.
+    #[default]
+    Unknown,
+    Opening(tokio::time::Instant),
+    /// Each line is a request of its own.
+    Sending,
+}
+
+impl Ages {
+    pub fn counted_to(self) -> Option<tokio::time::Instant> {
+        match self {
+            Self::Unknown => None,
+            Self::Opening(opened) => Some(opened),
+            Self::Sending => Some(tokio::time::Instant::now()),
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,7 +100,10 @@ pub(crate) async fn dial(
         match admin.stream().await {
             // A kernel that has yet to be restarted with this program takes calls only at its client port.
             Err(error) if error.code == Code::BadRequest => {}
-            stream => return Ok((Box::new(stream?), Greeting::default())),
+            stream => {
+                let (stream, ages) = stream?;
+                return Ok((Box::new(stream), Greeting { ages, ..Greeting::default() }));
+            }
         }
     }
     if address.tls && trust.is_none() {
@@ -170,7 +195,14 @@ async fn upgrade(
                 found.and_then(|header| str::from_utf8(header.value).ok()).unwrap_or_default()
             };
             let copies = header(stream::COPIES_HEADER).split_whitespace().map(str::to_owned).collect();
-            return Ok(Ok((socket, Greeting { term: header(stream::TERM_HEADER).parse().ok(), copies })));
+            let ages = match header(stream::AGE_HEADER) {
+                "" => Ages::Unknown,
+                _ => Ages::Opening(tokio::time::Instant::now()),
+            };
+            return Ok(Ok((
+                socket,
+                Greeting { term: header(stream::TERM_HEADER).parse().ok(), copies, ages },
+            )));
         }
         match serde_json::from_slice::<stream::AnswerLine>(&response[length..]) {
             Ok(stream::AnswerLine { error: Some(error), .. }) => return Ok(Err(error)),

@@ -17,6 +17,7 @@
 
 mod address;
 mod admin;
+mod ages;
 mod client;
 mod connection;
 mod dial;
@@ -29,7 +30,8 @@ pub mod settlement;
 
 pub use address::Address;
 pub use admin::{Admin, Dial, Dialling, Exchange};
-pub use client::{Client, Options, new_key};
+pub use ages::new_key;
+pub use client::{Client, Options};
 pub use connection::{Answer, Connection};
 pub use dial::Trust;
 pub use request::{Reply, Request};

@@ -239,7 +239,7 @@ impl Bank {
     }
 
     pub async fn pay(&self, order: &Order) -> Result<Payment, Error> {
-        self.0.call(self.1, "pay", &(order,)).await
+        self.0.repeatable().call(self.1, "pay", &(order,)).await
     }
 
     /// With `wait`, it waits up to 20 s for an open one to end.
@@ -252,16 +252,16 @@ impl Bank {
     }
 
     pub async fn cancel(&self, account: u64, id: &str) -> Result<Payment, Error> {
-        self.0.call(self.1, "cancel", &(account, id)).await
+        self.0.repeatable().call(self.1, "cancel", &(account, id)).await
     }
 
     pub async fn return_payment(&self, terms: &Return) -> Result<Payment, Error> {
-        self.0.call(self.1, "return_payment", &(terms,)).await
+        self.0.repeatable().call(self.1, "return_payment", &(terms,)).await
     }
 
     /// A repeat says how it stands.
     pub async fn request(&self, request: &Request) -> Result<RequestStatus, Error> {
-        self.0.call(self.1, "request", &(request,)).await
+        self.0.repeatable().call(self.1, "request", &(request,)).await
     }
 
     pub async fn requests(&self, account: u64, after: Option<&str>) -> Result<Page<Payment>, Error> {
@@ -269,11 +269,11 @@ impl Bank {
     }
 
     pub async fn accept(&self, account: u64, id: &str) -> Result<Payment, Error> {
-        self.0.call(self.1, "accept", &(account, id)).await
+        self.0.repeatable().call(self.1, "accept", &(account, id)).await
     }
 
     pub async fn decline(&self, account: u64, id: &str) -> Result<Payment, Error> {
-        self.0.call(self.1, "decline", &(account, id)).await
+        self.0.repeatable().call(self.1, "decline", &(account, id)).await
     }
 
     pub async fn statement(

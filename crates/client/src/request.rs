@@ -46,7 +46,12 @@ impl Request {
         if self.may_be_repeat() { error.in_doubt() } else { error }
     }
 
-    pub(crate) fn line<'a>(&'a self, id: u64, traceparent: Option<&'a str>) -> RequestLine<'a> {
+    pub(crate) fn line<'a>(
+        &'a self,
+        id: u64,
+        traceparent: Option<&'a str>,
+        age_ms: Option<u64>,
+    ) -> RequestLine<'a> {
         fn text(text: &str) -> Option<Text<'_>> {
             Some(Text(Cow::Borrowed(text)))
         }
@@ -58,6 +63,7 @@ impl Request {
             Self::Call { target, method, args, key } => RequestLine {
                 method: text(method),
                 key: key.as_deref().and_then(text),
+                age_ms: age_ms.filter(|_| key.is_some()),
                 traceparent: traceparent.and_then(text),
                 ..to(Op::Call, target)
             }

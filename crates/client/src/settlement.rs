@@ -323,12 +323,12 @@ pub struct Escrow(pub Client, pub Ref);
 impl Escrow {
     /// A repeat gets the present status.
     pub async fn settle(&self, settlement: &Settlement) -> Result<Status, Error> {
-        self.0.call(self.1, "settle", &(settlement,)).await
+        self.0.repeatable().call(self.1, "settle", &(settlement,)).await
     }
 
     /// With a saved idempotency key, a repeat waits for the first call's answer.
     pub async fn settle_with_key(&self, settlement: &Settlement, key: &str) -> Result<Status, Error> {
-        self.0.call_with_key(self.1, "settle", &(settlement,), key).await
+        self.0.repeatable().call_with_key(self.1, "settle", &(settlement,), key).await
     }
 
     pub async fn status(&self, id: &str) -> Result<Option<Status>, Error> {
@@ -341,7 +341,7 @@ impl Escrow {
     }
 
     pub async fn submit_file(&self, file: &PaymentFile) -> Result<FileStatus, Error> {
-        self.0.call(self.1, "submit_file", &(file,)).await
+        self.0.repeatable().call(self.1, "submit_file", &(file,)).await
     }
 
     pub async fn file(&self, id: &str) -> Result<Option<FileStatus>, Error> {

@@ -149,7 +149,8 @@ impl Console {
         let outcome = if matches!(line.op, Op::Ping | Op::Cancel) {
             Outcome::of(Ok(Reply::Done), Asked::Change)
         } else {
-            let request = requests::of_line(requests::target_of(&line)?, &line)?;
+            let is_old = self.0.shared.restored.follows(line.age_ms, crate::restored::AgedTo::Sending);
+            let request = requests::of_line(requests::target_of(&line)?, &line, is_old)?;
             Outcome {
                 asked: Asked::by(&request),
                 ..self.0.ask(Request::By((by.into(), request).into())).await?

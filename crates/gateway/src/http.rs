@@ -20,7 +20,10 @@ use tokio::{
 };
 use vatkeep_api::{
     Code, Error, MAX_REQUEST_BYTES, REFS_PATH,
-    stream::{ANY_KERNEL, COPIES_HEADER, ORDER_HEADER, PROTOCOL, PULSE_HEADER, START_HEADER, TERM_HEADER},
+    stream::{
+        AGE_HEADER, ANY_KERNEL, COPIES_HEADER, ORDER_HEADER, PROTOCOL, PULSE_HEADER, START_HEADER,
+        TERM_HEADER,
+    },
 };
 use vatkeep_kernel::{Refusal, Reply, Request, is_one_key, plain_key};
 use vatkeep_wire::Token;
@@ -35,6 +38,7 @@ use crate::{
     port::Charge,
     proofs,
     requests::{self, bad, too_large},
+    restored::AgedTo,
     session::Session,
     stream,
     uploads::{PART_BYTES, Upload},
@@ -183,7 +187,7 @@ impl Http {
         self.serving_term(&uri).await?;
         let stops = self.place.context.shared.stops.subscribe();
         let term = self.place.context.shared.serving_term(None).await?;
-        let upgraded = hyper::upgrade::on(request);
+        let (upgraded, opened) = (hyper::upgrade::on(request), std::time::Instant::now());
         let (home, roaming) = (self.home.clone(), self.place.context.shared.roaming.clone());
         home.spawn(roaming.serve(Box::pin(async move {
             if let Ok(socket) = upgraded.await {
@@ -194,13 +198,15 @@ impl Http {
                         stops,
                         order_spans_methods,
                         wants_pulse,
+                        opened,
                     ))
                     .await;
             }
         })));
         let response = hyper::Response::builder().status(StatusCode::SWITCHING_PROTOCOLS);
         let response = response.header(header::CONNECTION, "upgrade").header(header::UPGRADE, PROTOCOL);
-        Ok(response.header(TERM_HEADER, term).body(Full::default()).expect("the headers are well formed"))
+        let response = response.header(TERM_HEADER, term).header(AGE_HEADER, 1);
+        Ok(response.body(Full::default()).expect("the headers are well formed"))
     }
 
     async fn use_url(
@@ -215,7 +221,7 @@ impl Http {
         let (body, room) = self.read_body(head, target, body).await?;
         let (_, method) = split_path(head).ok_or_else(no_route)?;
         let target = target.ok_or(Refusal::UnknownUrl)?;
-        let Options { key, wait } = Options::read(head)?;
+        let Options { key, wait, age_ms } = Options::read(head)?;
         let key = key.as_deref();
         shared.untaken_bytes.has_room(shared.limits.untaken_bytes).await;
         let request = match (&head.method, method) {
@@ -228,7 +234,7 @@ impl Http {
                 let method = percent_encoding::percent_decode_str(method).decode_utf8();
                 let method = method.map_err(|_| bad("the method's name is not UTF-8"))?;
                 let args = str::from_utf8(&body).map_err(|_| bad("the body is not UTF-8"))?;
-                requests::call(target, &method, args, key)?
+                requests::call(target, &method, args, key, shared.restored.follows(age_ms, AgedTo::Sending))?
             }
             (&Method::GET | &Method::HEAD, None) => requests::look_up(target, key, wait.is_some())?,
             (&Method::PUT, None) => Request::Pin(target),
@@ -388,12 +394,17 @@ pub(crate) fn respond(status: u16, content_type: &'static str, body: Bytes) -> R
 struct Options<'a> {
     key: Option<Cow<'a, str>>,
     wait: Option<Duration>,
+    age_ms: Option<u64>,
 }
 
 impl<'a> Options<'a> {
     fn read(head: &'a Parts) -> Result<Self, Error> {
         let not_utf8 = |_| bad("the idempotency key is not UTF-8");
-        let mut options = Self { key: None, wait: None };
+        let age_ms = head.headers.get(AGE_HEADER).map(|age| {
+            let ms = age.to_str().ok().and_then(|ms| ms.parse().ok());
+            ms.ok_or_else(|| bad("`Vatkeep-Age` is a whole number of milliseconds"))
+        });
+        let mut options = Self { key: None, wait: None, age_ms: age_ms.transpose()? };
         for header in head.headers.get_all("idempotency-key") {
             let key = str::from_utf8(header.as_bytes()).map_err(not_utf8)?;
             if !is_one_key(key) {

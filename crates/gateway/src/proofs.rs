@@ -46,7 +46,7 @@ pub(crate) async fn evidence(
     payer: Option<Value>,
 ) -> Result<Value, Error> {
     let args = Value::from_iter([json!(id)].into_iter().chain(payer));
-    let call = requests::call(target, EVIDENCE, &args.to_string(), None)?;
+    let call = requests::call(target, EVIDENCE, &args.to_string(), None, false)?;
     match context.ask(call).await?.reply.map_err(|error| *error)? {
         Reply::Outcome(outcome) => {
             let value = outcome?;

@@ -38,6 +38,7 @@ pub(crate) fn call(
     method: &str,
     args: &str,
     with_key: Option<&str>,
+    predates_restore: bool,
 ) -> Result<Request, Error> {
     check_length("a method's name", method, MAX_METHOD_BYTES)?;
     Ok(Request::Call {
@@ -45,6 +46,7 @@ pub(crate) fn call(
         method: method.to_owned(),
         key: with_key.map(key).transpose()?,
         args: transcode::arguments(args)?,
+        predates_restore,
     })
 }
 
@@ -60,12 +62,16 @@ pub(crate) fn target_of(line: &RequestLine<'_>) -> Result<Token, Error> {
     line.target.as_ref().ok_or_else(|| bad("the request has no `ref`"))?.0.parse().map(|Ref(token)| token)
 }
 
-pub(crate) fn of_line(target: Token, line: &RequestLine<'_>) -> Result<Request, Error> {
+pub(crate) fn of_line(
+    target: Token,
+    line: &RequestLine<'_>,
+    predates_restore: bool,
+) -> Result<Request, Error> {
     let key = line.key.as_ref().map(|key| &*key.0);
     match line.op {
         Op::Call => {
             let method = line.method.as_ref().ok_or_else(|| bad("the call has no `method`"))?;
-            call(target, &method.0, line.args.map_or("", |args| args.get()), key)
+            call(target, &method.0, line.args.map_or("", |args| args.get()), key, predates_restore)
         }
         Op::Outcome => look_up(target, key, line.wait),
         Op::Pin => Ok(Request::Pin(target)),

@@ -26,6 +26,7 @@ use crate::{
     places::Place,
     port::Charge,
     requests::{self, bad, too_large},
+    restored::AgedTo,
     session::Session,
     throttle::{Account, EVICTION_WEIGHT, KERNEL_WEIGHT},
     uploads::{PART_BYTES, Upload},
@@ -44,6 +45,7 @@ pub(crate) async fn serve(
     mut stops: watch::Receiver<()>,
     order_spans_methods: bool,
     wants_pulse: bool,
+    opened: std::time::Instant,
 ) {
     let (mut reader, mut writer) = tokio::io::split(socket);
     let mut input = Input::default();
@@ -52,6 +54,7 @@ pub(crate) async fn serve(
     let mut stream = Stream {
         place,
         session,
+        opened,
         output: Output::default(),
         shown: Vec::new(),
         account: Account::default(),
@@ -231,6 +234,7 @@ impl Output {
 struct Stream<'a> {
     place: &'a Place,
     session: Session,
+    opened: std::time::Instant,
     output: Output,
     /// The URLs that a stranger has named in this read.
     shown: Vec<Token>,
@@ -343,8 +347,13 @@ impl Stream<'_> {
         }
         let target = requests::target_of(&line)?;
         self.shown.extend(self.place.is_stranger().then_some(target));
+        let is_old = self.place.context.shared.restored.follows(line.age_ms, AgedTo::Opening(self.opened));
         self.session
-            .stage(line.id, requests::of_line(target, &line)?, line.traceparent.as_ref().map(|it| &*it.0))
+            .stage(
+                line.id,
+                requests::of_line(target, &line, is_old)?,
+                line.traceparent.as_ref().map(|it| &*it.0),
+            )
             .map(|()| None)
     }
 }

@@ -175,6 +175,7 @@ fn main() {
     let args = ClientValue { body: REF_BODY.into(), refs: vec![network.url(0, &Command::Import { name })] };
     for _ in 0..count / per_round {
         let call = |id: u64| Request::Call {
+            predates_restore: false,
             target,
             method: method.clone(),
             args: args.clone(),

@@ -175,4 +175,6 @@ pub struct Restored {
     /// The last record in the backup.
     pub from: vatkeep_abi::Time,
     pub at: vatkeep_abi::Time,
+    /// At least this long has passed since, by the steady clock.
+    pub ago_ms: u64,
 }

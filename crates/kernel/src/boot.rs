@@ -284,7 +284,7 @@ impl Kernel {
 
     /// The restore that every answer about an idempotency key must name, if there is one.
     pub fn restored(&self) -> Option<crate::Restored> {
-        self.past().restored(self.clock.uptime_ms())
+        self.past().restored(&self.clock)
     }
 
     /// Names the last record before this boot: its branch, then its position.

@@ -31,7 +31,13 @@ fn replies(second_try: &[u8]) -> [Result<Vec<u8>, Refusal>; 2] {
     let target = leader.deploy("echo");
     let mut call = |stream, id, body: &[u8], key: Option<&str>| {
         let args = ClientValue { body: body.into(), refs: Vec::new() };
-        let request = Request::Call { target, method: "echo".into(), args, key: key.map(Into::into) };
+        let request = Request::Call {
+            target,
+            method: "echo".into(),
+            args,
+            key: key.map(Into::into),
+            predates_restore: false,
+        };
         leader.kernel.request_on(StreamId(stream), RequestId(id), request);
     };
     (10..50).for_each(|id| call(1, id, b"\x80", None));

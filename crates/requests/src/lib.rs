@@ -31,7 +31,14 @@ pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 #[derive(Clone, Debug)]
 pub enum Request {
     /// Answered by [`Reply::Outcome`] once the call's result settles. Arguments are a CBOR array.
-    Call { target: Token, method: String, args: ClientValue, key: Option<String> },
+    Call {
+        target: Token,
+        method: String,
+        args: ClientValue,
+        key: Option<String>,
+        /// It repeats a try from before the last restore, so it must not run as a first one.
+        predates_restore: bool,
+    },
     /// The outcome of the call that had this key. Unless `wait`, an open call is answered by [`Reply::Pending`].
     Outcome { target: Token, key: String, wait: bool },
     /// The outcome of a promise that a result held.
@@ -94,6 +101,13 @@ pub enum Refusal {
          in the {lost_s} s before that"
     )]
     KeyMayBeLost { restored_s: u64, lost_s: u64 },
+    /// For a repeat that would otherwise run as a first try.
+    #[error(
+        "this call was first tried before the kernel was restored, and the backup lacks its idempotency key. It may have \
+         run, and was not run now. If it is safe to repeat, as a payment with an ID is, repeat it under a new key. \
+         Otherwise first find out from those whom it concerns whether it ran"
+    )]
+    KeyLost,
     #[error("this idempotency key was used with another method or other arguments")]
     KeyReused,
     /// Backpressure. No call has the request's key, or the one that had was turned back before it ran.

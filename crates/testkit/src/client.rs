@@ -109,7 +109,13 @@ impl<'w, T> Target<T> for Remote<'w, T> {
         let Self { world, reference } = self;
         let (kernel, target) = world.url(&reference);
         let (method, args) = (method.to_owned(), world.export(kernel, args.encode()));
-        let call = |number: u64| Request::Call { target, method, args, key: Some(number.to_string()) };
+        let call = |number: u64| Request::Call {
+            target,
+            method,
+            args,
+            key: Some(number.to_string()),
+            predates_restore: false,
+        };
         let id = world.network().submit(kernel, call);
         Pending { world, kernel, id, result: PhantomData }
     }

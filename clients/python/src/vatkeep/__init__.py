@@ -1,6 +1,7 @@
 """The Python client for Vatkeep kernels."""
 
-from ._client import PENDING, Client, Pending, new_key
+from ._ages import new_key
+from ._client import PENDING, Client, Pending
 from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
 from ._values import Pairs, Ref
 

@@ -7,7 +7,6 @@ was restored lately cannot give that word.
 
 import math
 import random
-import secrets
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -15,6 +14,7 @@ from enum import Enum
 from typing import Any, Final
 from urllib.parse import quote, urlencode
 
+from ._ages import Doubts, new_key
 from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
 from ._pace import Holding, Room
 from ._threads import PerProcess
@@ -51,11 +51,6 @@ class Pending(Enum):
 PENDING: Final = Pending.PENDING
 
 
-def new_key() -> str:
-    """A fresh idempotency key. It begins with the time, so keys sort as they were made."""
-    return f"{time.time_ns() // 1_000_000:012x}{secrets.token_hex(10)}"
-
-
 class Client:
     """A client of one kernel, which threads may share. A forked process makes connections of its own.
 
@@ -75,6 +70,7 @@ class Client:
     ) -> None:
         self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls)
         self._holding, self._refused = PerProcess(Holding), PerProcess(Room)
+        self._doubts = Doubts()
         self.timeout_s = timeout_s
         self._traceparent = traceparent
 
@@ -92,15 +88,19 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def call(self, target: Ref, method: str, /, *args: object, key: str | None = None) -> Any:
+    def call(
+        self, target: Ref, method: str, /, *args: object, key: str | None = None, repeatable: bool = False
+    ) -> Any:
         """Calls a method and returns its result.
 
         Pass a `key` that you have saved if the call must not be repeated after this process restarts.
+        If a restore has lost its key, a repeat fails as `KeyLost`. But one that is `repeatable`, as a payment
+        with an ID is, runs again.
         """
         is_given = key is not None
         key = new_key() if key is None else key
-        body = dumps(args)
-        return self._request("POST", target, key=key, wait=True, method=method, body=body, is_given=is_given)
+        call = {"method": method, "body": dumps(args), "is_given": is_given, "is_aged": not repeatable}
+        return self._request("POST", target, key=key, wait=True, **call)
 
     def read(self, target: Ref, method: str, /, *args: object) -> Any:
         """Calls a method that changes nothing, with no key, so that the kernel stores nothing for it.
@@ -145,6 +145,7 @@ class Client:
         method: str = "",
         body: bytes | None = None,
         is_given: bool = False,
+        is_aged: bool = False,
     ) -> Any:
         if len(body or b"") > _MAX_REQUEST_BYTES:
             raise _unanswered(
@@ -160,6 +161,7 @@ class Client:
         parent = parent if parent and parent.isascii() and parent.isprintable() else None
         doubted = verb == "GET"
         may_be_forgotten = may_be_repeat = may_be_lost = False
+        first = self._doubts.first_try(target.token, key) if key and is_given and is_aged else None
         holding = self._holding.get()
         backoff_s = _FIRST_BACKOFF_S
         while True:
@@ -175,7 +177,11 @@ class Client:
             allowed_s = min(wait_s + overrun_s, left_s + _LAST_OVERRUN_S)
             if is_prompt:
                 holding.time_try(began, wait_s if wait else 0, allowed_s)
-            status, answer = self._transport.exchange(verb, path, body, allowed_s, parent)
+            status, answer = self._transport.exchange(verb, path, body, allowed_s, parent, first)
+            if key and is_aged and first is None and _may_have_run(status, answer):
+                first = began
+                if is_given:
+                    self._doubts.note(target.token, key, first)
             if answer.get("error", {}).get("code") != "Interrupted":
                 holding.note_answer(began)
             if time.monotonic() - began >= allowed_s:
@@ -215,6 +221,13 @@ class Client:
             if status == 429:
                 self._refused.get().wait(deadline - time.monotonic())
             backoff_s *= 2
+
+
+def _may_have_run(status: int, answer: dict[str, Any]) -> bool:
+    """Whether a try that has no outcome may have been admitted."""
+    if status in (200, 202, 422):
+        return status == 202
+    return answer["error"]["effect"] != "did_not_run" and answer["error"]["code"] not in _TURNED_AWAY
 
 
 def _unanswered(code: str, message: str, key: str | None, doubted: bool) -> Error:

@@ -141,7 +141,13 @@ class _Link(HTTPConnection):
             raise
 
     def exchange(
-        self, verb: str, path: str, body: bytes | None, timeout_s: float, traceparent: str | None = None
+        self,
+        verb: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+        traceparent: str | None = None,
+        first_try: float | None = None,
     ) -> Answer:
         where = f"{self.host}:{self.port}"
         self.start = None
@@ -162,7 +168,10 @@ class _Link(HTTPConnection):
                 self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * limit_s))
             relay = {"Vatkeep-Relay": "1"} if self.is_relayed else {}
             trace = {"traceparent": traceparent} if traceparent else {}
-            self.request(verb, path, body, {"Content-Type": "application/json", **relay, **trace, **copies})
+            headers = {"Content-Type": "application/json", **relay, **trace, **copies}
+            if first_try is not None:
+                headers["Vatkeep-Age"] = str(int(1000 * (time.monotonic() - first_try)) + 1)
+            self.request(verb, path, body, headers)
             response = self.getresponse()
             self.copies = response.getheader("Vatkeep-Copies", "").split()
             self.start = response.getheader("Vatkeep-Start")
@@ -235,7 +244,13 @@ class Transport:
             _dismiss(self._standbys)
 
     def exchange(
-        self, verb: str, path: str, body: bytes | None, timeout_s: float, traceparent: str | None = None
+        self,
+        verb: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+        traceparent: str | None = None,
+        first_try: float | None = None,
     ) -> Answer:
         """A failure to send or to hear back is returned as an answer, like the gateway's own."""
         self._outlive_threads()
@@ -244,7 +259,7 @@ class Transport:
         link, finds = self._take()
         link.is_patient = verb == "POST" and "wait=" not in path
         try:
-            answer = link.exchange(verb, path, body, timeout_s, traceparent)
+            answer = link.exchange(verb, path, body, timeout_s, traceparent, first_try)
         finally:
             with self._changed:
                 self._busy.remove(link)

@@ -198,7 +198,7 @@ class Bank:
 
     def pay(self, order: Order) -> Payment:
         """Save its ID first: to repeat an order under its ID never pays twice."""
-        return cast(Payment, self.client.call(self.ref, "pay", order))
+        return cast(Payment, self.client.call(self.ref, "pay", order, repeatable=True))
 
     def payment(self, account: int, id: str, wait: bool = False) -> Payment | None:
         """With `wait`, it waits up to 20 s for an open one to end."""
@@ -208,23 +208,23 @@ class Bank:
         return cast(Payments, self.client.read(self.ref, "queued", account, after))
 
     def cancel(self, account: int, id: str) -> Payment:
-        return cast(Payment, self.client.call(self.ref, "cancel", account, id))
+        return cast(Payment, self.client.call(self.ref, "cancel", account, id, repeatable=True))
 
     def return_payment(self, terms: Return) -> Payment:
-        return cast(Payment, self.client.call(self.ref, "return_payment", terms))
+        return cast(Payment, self.client.call(self.ref, "return_payment", terms, repeatable=True))
 
     def request(self, request: Request) -> RequestStatus:
         """A repeat says how it stands."""
-        return cast(RequestStatus, self.client.call(self.ref, "request", request))
+        return cast(RequestStatus, self.client.call(self.ref, "request", request, repeatable=True))
 
     def requests(self, account: int, after: str | None = None) -> Payments:
         return cast(Payments, self.client.read(self.ref, "requests", account, after))
 
     def accept(self, account: int, id: str) -> Payment:
-        return cast(Payment, self.client.call(self.ref, "accept", account, id))
+        return cast(Payment, self.client.call(self.ref, "accept", account, id, repeatable=True))
 
     def decline(self, account: int, id: str) -> Payment:
-        return cast(Payment, self.client.call(self.ref, "decline", account, id))
+        return cast(Payment, self.client.call(self.ref, "decline", account, id, repeatable=True))
 
     def statement(
         self, account: int, period: Period | None = None, after: str | None = None

@@ -274,7 +274,7 @@ class Escrow(Recovering):
 
     def settle(self, settlement: Settlement, *, key: str | None = None) -> Status:
         """With a saved `key`, a repeat waits for the first call's answer. Without, it gets the status now."""
-        return cast(Status, self.client.call(self.ref, "settle", settlement, key=key))
+        return cast(Status, self.client.call(self.ref, "settle", settlement, key=key, repeatable=True))
 
     def status(self, id: str) -> Status | None:
         return cast(Status | None, self.client.read(self.ref, "status", id))
@@ -284,7 +284,7 @@ class Escrow(Recovering):
         return cast(Status | None, self.client.read(self.ref, "status_of", id, payer))
 
     def submit_file(self, file: PaymentFile) -> FileStatus:
-        return cast(FileStatus, self.client.call(self.ref, "submit_file", file))
+        return cast(FileStatus, self.client.call(self.ref, "submit_file", file, repeatable=True))
 
     def file(self, id: str) -> FileStatus | None:
         return cast(FileStatus | None, self.client.read(self.ref, "file", id))

@@ -114,7 +114,7 @@ impl<'a> Source<'a> {
             None => (new_key(), made_by),
         };
         self.save(Origin { url, made_by, calling: Some((self.info.call, self.root.0, key.clone())) }).await?;
-        let outcome = client.call_with_key(self.root, method, &self.args, &key).await;
+        let outcome = client.call_with_unused_key(self.root, method, &self.args, &key).await;
         if let Some(error) = outcome.as_ref().err().filter(|error| error.is_outcome()) {
             let made_by = made_by.filter(|_| error.effect == Effect::DidNotRun);
             self.save(Origin { url, made_by, calling: None }).await?;

@@ -61,6 +61,24 @@ async fn the_holder_of_a_lost_url_is_told_of_the_restore_and_what_to_do() {
 }
 
 #[tokio::test]
+async fn a_repeat_under_a_lost_key_runs_only_if_nothing_tells_its_age() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    let root = at.ok("vat url ledger").await;
+    at.ok("backup saved").await;
+    let dated = vatkeep_client::new_key();
+    at.ok(format_args!("call {root} open_accounts 901 1 5 --key {dated}")).await;
+    at.ok(format_args!("call {root} open_accounts 902 1 5 --key bare")).await;
+    restore(&network, &at, "saved").await;
+
+    for target in [&root, "ledger"] {
+        let told = at.run(format_args!("call {target} open_accounts 901 1 5 --key {dated}")).await;
+        assert!(told.code == Some(3) && told.err.contains("KeyLost (in doubt)"), "{told:?}");
+    }
+    assert_eq!(at.call(format_args!("{root} open_accounts 901 2 5 --key bare")).await, 2);
+}
+
+#[tokio::test]
 async fn the_operator_is_told_just_which_pinned_urls_were_lost_until_they_are_dismissed() {
     let mut shop = Workshop::new();
     let (network, at) = create(&mut shop).await;

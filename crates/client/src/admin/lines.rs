@@ -15,6 +15,7 @@ use vatkeep_api::{
 };
 
 use super::{Admin, unexpected};
+use crate::dial::Ages;
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -27,11 +28,16 @@ impl Admin {
     }
 
     /// Fails unless a kernel is serving.
-    pub(crate) async fn stream(&self) -> Result<DuplexStream, Error> {
-        self.line(json!(RequestLine::bare(0, Op::Ping)).to_string()).await?;
+    pub(crate) async fn stream(&self) -> Result<(DuplexStream, Ages), Error> {
+        let ping =
+            |age_ms| self.line(json!(RequestLine { age_ms, ..RequestLine::bare(0, Op::Ping) }).to_string());
+        let ages = match ping(Some(0)).await {
+            Err(error) if error.code == Code::BadRequest => ping(None).await.map(|_| Ages::Unknown)?,
+            answer => answer.map(|_| Ages::Sending)?,
+        };
         let (ours, theirs) = tokio::io::duplex(BUFFER_BYTES);
         tokio::spawn(self.clone().carry_lines(ours));
-        Ok(theirs)
+        Ok((theirs, ages))
     }
 
     async fn carry_lines(self, stream: DuplexStream) -> io::Result<()> {

@@ -7,7 +7,13 @@ use vatkeep_wire::Token;
 use crate::support::{World, no_arguments, now};
 
 fn call(target: Token, method: &str, key: impl ToString) -> Request {
-    Request::Call { target, method: method.into(), args: no_arguments(), key: Some(key.to_string()) }
+    Request::Call {
+        target,
+        method: method.into(),
+        args: no_arguments(),
+        key: Some(key.to_string()),
+        predates_restore: false,
+    }
 }
 
 impl World {
@@ -202,7 +208,13 @@ fn order_of_replies(calls: impl IntoIterator<Item = (u64, u64)>) -> Vec<u64> {
         let (target, key) = (member.own_url, key.to_string());
         let call = match stream {
             0 => Request::Outcome { target, key, wait: true },
-            _ => Request::Call { target, method: "echo".into(), args: no_arguments(), key: Some(key) },
+            _ => Request::Call {
+                target,
+                method: "echo".into(),
+                args: no_arguments(),
+                key: Some(key),
+                predates_restore: false,
+            },
         };
         member.engine.request_on(vatkeep_kernel::StreamId(stream), vatkeep_kernel::RequestId(place), call);
     }

@@ -12,7 +12,7 @@ use crate::support::{World, no_arguments, now};
 
 fn stow(target: Token, bytes: usize) -> Request {
     let args = ClientValue { body: vec![0x80; bytes], refs: Vec::new() };
-    Request::Call { target, method: "stow".into(), args, key: None }
+    Request::Call { target, method: "stow".into(), args, key: None, predates_restore: false }
 }
 
 impl World {
@@ -75,7 +75,10 @@ fn each_epoch_tells_the_store_what_the_open_calls_may_yet_add() {
 fn reading_a_promise_makes_no_urls_on_a_full_disk() {
     let mut world = World::connected();
     let (target, args) = (world.members[0].own_url, no_arguments());
-    let id = world.request(0, Request::Call { target, method: "promise".into(), args, key: None });
+    let id = world.request(
+        0,
+        Request::Call { target, method: "promise".into(), args, key: None, predates_restore: false },
+    );
     let Reply::Outcome(Ok(value)) = world.members[0].replies[&id].clone() else { panic!("no promise") };
     let read = || Request::Promise { promise: value.refs[0], wait: false };
     let before = world.request(0, read());
@@ -91,7 +94,10 @@ fn a_peers_call_may_renew_a_watch_or_an_alarm_on_a_full_disk_but_not_add_one() {
         let mut world = World::connected();
         let call = |world: &mut World| {
             let (target, args) = (world.members[0].url, no_arguments());
-            let id = world.request(0, Request::Call { target, method: method.into(), args, key: None });
+            let id = world.request(
+                0,
+                Request::Call { target, method: method.into(), args, key: None, predates_restore: false },
+            );
             world.run(100);
             world.is_fulfilled(0, id)
         };

@@ -80,7 +80,10 @@ fn log_lines_that_wait_for_a_sync_count_as_unsynced() {
     let mut world = World::new(Options { max_unsynced_bytes: 100_000, ..Options::default() });
     world.members[0].is_syncing = false;
     let (target, args) = (world.members[0].own_url, no_arguments());
-    world.request(0, Request::Call { target, method: "chatter".into(), args, key: None });
+    world.request(
+        0,
+        Request::Call { target, method: "chatter".into(), args, key: None, predates_restore: false },
+    );
     world.run(200);
 
     let cranks = world.members[0].engine.status().counters.cranks;
@@ -110,7 +113,13 @@ fn an_entry_that_only_tidies_the_peers_tables_does_not_ask_for_a_sync() {
     let (wire, target) = (world.last_wire(), world.members[0].url);
     let id = world.request(
         0,
-        Request::Call { target, method: "make".into(), args: no_arguments(), key: Some("key".into()) },
+        Request::Call {
+            target,
+            method: "make".into(),
+            args: no_arguments(),
+            key: Some("key".into()),
+            predates_restore: false,
+        },
     );
     world.members[0].engine.cancel_request(id);
     world.carry(wire, 0);
@@ -122,7 +131,8 @@ fn an_entry_that_only_tidies_the_peers_tables_does_not_ask_for_a_sync() {
 
 fn keyless(world: &mut World, method: &str) -> vatkeep_kernel::RequestId {
     let (target, args) = (world.members[0].own_url, crate::support::no_arguments());
-    world.request(0, Request::Call { target, method: method.into(), args, key: None })
+    world
+        .request(0, Request::Call { target, method: method.into(), args, key: None, predates_restore: false })
 }
 
 #[test]
@@ -163,7 +173,13 @@ fn a_backlog_drains_though_seals_are_far_apart_and_each_has_callers() {
         world.now_ms += 8;
         for _ in 0..calls {
             let args = vatkeep_kernel::ClientValue { body: vec![0; 10_000], refs: Vec::new() };
-            let call = vatkeep_kernel::Request::Call { target, method: "echo".into(), args, key: None };
+            let call = vatkeep_kernel::Request::Call {
+                target,
+                method: "echo".into(),
+                args,
+                key: None,
+                predates_restore: false,
+            };
             world.queue(0, call);
         }
         let member = &mut world.members[0];

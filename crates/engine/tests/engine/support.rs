@@ -176,7 +176,16 @@ impl World {
     /// A client of `member` calls the other's vat.
     pub fn call(&mut self, member: usize) -> RequestId {
         let target = self.members[member].url;
-        self.request(member, Request::Call { target, method: "echo".into(), args: no_arguments(), key: None })
+        self.request(
+            member,
+            Request::Call {
+                target,
+                method: "echo".into(),
+                args: no_arguments(),
+                key: None,
+                predates_restore: false,
+            },
+        )
     }
 
     pub fn is_fulfilled(&self, member: usize, id: RequestId) -> bool {

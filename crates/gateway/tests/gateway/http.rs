@@ -86,7 +86,8 @@ async fn a_reused_key_is_not_mistaken_for_the_earlier_call_that_is_pending() {
 #[tokio::test]
 async fn after_a_restore_each_answer_about_a_key_names_it() {
     let mut stage = Stage::new();
-    let restored = vatkeep_kernel::Restored { from: vatkeep_abi::Time(1000), at: vatkeep_abi::Time(9000) };
+    let restored =
+        vatkeep_kernel::Restored { from: vatkeep_abi::Time(1000), at: vatkeep_abi::Time(9000), ago_ms: 0 };
     let null = || Reply::Outcome(Ok(vatkeep_kernel::ClientValue { body: vec![0xf6], refs: vec![] }));
     let lost = || Reply::Refused(Refusal::KeyMayBeLost { restored_s: 1, lost_s: 8 });
     for (restored, request, reply, is_named) in [

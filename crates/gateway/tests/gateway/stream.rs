@@ -68,6 +68,39 @@ async fn calls_arrive_in_order_and_each_gets_its_own_answer_in_any_order() {
 }
 
 #[tokio::test]
+async fn the_kernel_is_told_which_repeats_are_older_than_its_restore() {
+    let mut stage = Stage::new();
+    let (from, at) = (vatkeep_abi::Time(1000), vatkeep_abi::Time(9000));
+    let restored = Some(vatkeep_kernel::Restored { from, at, ago_ms: 600_000 });
+    let mut raw = Raw::open(&stage).await;
+    // Over HTTP, a request may have been on its way for a while.
+    let cases = [
+        (None, 700_000, false, false),
+        (restored, 700_000, true, true),
+        (restored, 591_000, false, true),
+        (restored, 500_000, false, false),
+    ];
+    for (id, (restored, age_ms, on_stream, over_http)) in cases.into_iter().enumerate() {
+        stage.port.set_restored(restored);
+        let line =
+            format!(r#"{{"id":{id},"op":"call","ref":"TOKEN","method":"m","key":"k","age_ms":{age_ms}}}"#);
+        raw.send(&(line + "\n")).await;
+        let (_, request) = stage.request().await;
+        assert!(
+            matches!(request, KernelRequest::Call { predates_restore, .. } if predates_restore == on_stream)
+        );
+
+        let response = stage.http("POST URL/m?key=k", &format!("Vatkeep-Age: {age_ms}\r\n"), b"");
+        let (id, request) = stage.request().await;
+        assert!(
+            matches!(request, KernelRequest::Call { predates_restore, .. } if predates_restore == over_http)
+        );
+        stage.port.reply([(id, Reply::Refused(vatkeep_kernel::Refusal::KeyLost))]);
+        assert!(response.await.unwrap().body.contains(r#""code":"KeyLost","effect":"in_doubt""#));
+    }
+}
+
+#[tokio::test]
 async fn a_bad_line_with_an_id_fails_alone_and_one_without_ends_the_stream() {
     let stage = Stage::new();
     let mut raw = Raw::open(&stage).await;

@@ -136,7 +136,7 @@ impl ClientStep<'_> {
     }
 
     pub(super) fn unknown_key(&self) -> Refusal {
-        let Some(Restored { from, at }) = self.past.restored(self.clock.uptime_ms()) else {
+        let Some(Restored { from, at, .. }) = self.past.restored(self.clock) else {
             return Refusal::UnknownKey;
         };
         let restored_s = self.clock.now.wall.0.saturating_sub(at.0) / 1000;

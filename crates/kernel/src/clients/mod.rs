@@ -235,8 +235,8 @@ impl ClientStep<'_> {
         let pending =
             |promise, wait| if wait { Verdict::Wait(promise, None) } else { Verdict::Reply(Reply::Pending) };
         match request {
-            Request::Call { target, method, args, key } => {
-                self.judge_call(target, method, args, key.as_deref(), is_late)
+            Request::Call { target, method, args, key, predates_restore } => {
+                self.judge_call(target, method, args, key.as_deref(), predates_restore, is_late)
             }
             Request::Outcome { target, key, wait } => {
                 let key = self.stored_key(target, &key)?;
@@ -291,6 +291,7 @@ impl ClientStep<'_> {
         method: String,
         args: ClientValue,
         key: Option<&str>,
+        predates_restore: bool,
         is_late: bool,
     ) -> Result<Verdict, Refusal> {
         check_size(&args)?;
@@ -329,6 +330,10 @@ impl ClientStep<'_> {
             return Err(Refusal::KeyReused);
         }
         let target = self.url(target)?;
+        // A call that the backup had turned back may have been repeated in the history that was lost.
+        if predates_restore && key.as_ref().is_some_and(|key| !is_announced || self.is_key_restored(key)) {
+            return Err(Refusal::KeyLost);
+        }
         let (way, args) = (self.way(target), self.client_message(args.clone())?);
         self.policy().admit_at_door(way, is_late).map_err(Refusal::Busy)?;
         self.clients.admitted += 1;

@@ -1,9 +1,9 @@
 //! What the kernel remembers of the last start that may have lost something: a restore, a move or a new incarnation.
 
-use vatkeep_abi::Time;
+use vatkeep_abi::{Moment, Time};
 
 use super::{HistoryStep, Past};
-use crate::{Restored, state::PairId};
+use crate::{Restored, clock::Clock, state::PairId};
 
 /// Keys of the history's table. A store from before 0.8 has only the first, until its next restore.
 const LAST_ID: u8 = 1;
@@ -11,6 +11,7 @@ const PAIRS: u8 = 2;
 const SAVED_AT: u8 = 3;
 const RESTORED_AT: u8 = 4;
 const KEYS_LAST_UNTIL: u8 = 5;
+const RESTORED_MOMENT: u8 = 6;
 
 /// The store as a boot has found it.
 #[derive(Clone, Copy)]
@@ -26,7 +27,7 @@ impl HistoryStep<'_> {
     pub(super) fn note_restore(&mut self, found: Found) {
         let uptime_ms = self.clock.uptime_ms();
         // This store may itself lack keys, from a restore shortly before.
-        let earlier = Past::new(self.own).restored(uptime_ms);
+        let earlier = Past::new(self.own).restored(self.clock);
         let saved_at = earlier.map_or(found.saved_at, |earlier| earlier.from.min(found.saved_at));
         let is_first = self.own.is_first();
         let rows = &mut self.own.db.history;
@@ -36,6 +37,7 @@ impl HistoryStep<'_> {
         }
         if found.last_id > 0 {
             rows.put(PAIRS, self.peers.pairs.len() as u64);
+            rows.put(RESTORED_MOMENT, self.clock.moment_rounded_up().0);
             rows.put(SAVED_AT, saved_at.0);
             rows.put(KEYS_LAST_UNTIL, uptime_ms.saturating_add(found.outcome_retention_ms));
         }
@@ -60,8 +62,9 @@ impl Past<'_> {
     }
 
     /// The last restore, for as long as the lost history would still have known any of its keys.
-    pub fn restored(self, uptime_ms: u64) -> Option<Restored> {
-        self.row(KEYS_LAST_UNTIL).filter(|until_ms| uptime_ms < *until_ms)?;
-        Some(Restored { from: Time(self.row(SAVED_AT)?), at: Time(self.row(RESTORED_AT)?) })
+    pub fn restored(self, clock: &Clock) -> Option<Restored> {
+        self.row(KEYS_LAST_UNTIL).filter(|until_ms| clock.uptime_ms() < *until_ms)?;
+        let ago_ms = clock.ms_since(Moment(self.row(RESTORED_MOMENT)?));
+        Some(Restored { from: Time(self.row(SAVED_AT)?), at: Time(self.row(RESTORED_AT)?), ago_ms })
     }
 }

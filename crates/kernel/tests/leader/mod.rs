@@ -170,7 +170,13 @@ impl Leader {
     }
 
     pub fn begin_call(&mut self, target: Token, method: &str) -> RequestId {
-        self.submit(Request::Call { target, method: method.into(), args: no_arguments(), key: None })
+        self.submit(Request::Call {
+            target,
+            method: method.into(),
+            args: no_arguments(),
+            key: None,
+            predates_restore: false,
+        })
     }
 
     pub fn end_call(&mut self, id: RequestId) {

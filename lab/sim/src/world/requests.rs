@@ -170,7 +170,16 @@ impl World {
         let body = Payload { number: id.0, task, labels: labels.collect(), padding: 0 }.encode();
         let args = ClientValue { body, refs: args.iter().map(|url| url.token).collect() };
         let key = keyed.then(|| format!("{id:?}"));
-        (id, Request::Call { target: target.token, method: "client".into(), args, key })
+        (
+            id,
+            Request::Call {
+                target: target.token,
+                method: "client".into(),
+                args,
+                key,
+                predates_restore: false,
+            },
+        )
     }
 
     /// Checks the reply to a call, and returns the references in its result.

@@ -181,7 +181,10 @@ fn run(threads: [usize; 2]) -> (Machine, Counters) {
         for _ in 0..rng.usize(..16) {
             let [target, friend] = [(); 2].map(|()| roots[rng.usize(..VATS).min(rng.usize(..VATS))]);
             let args = ClientValue { body: mixer::body(3, rng.u64(..)), refs: vec![friend] };
-            machine.request(&mut kernel, Request::Call { target, method: "mix".into(), args, key: None });
+            machine.request(
+                &mut kernel,
+                Request::Call { target, method: "mix".into(), args, key: None, predates_restore: false },
+            );
         }
         machine.turn(&mut kernel);
     }

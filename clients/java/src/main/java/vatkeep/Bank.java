@@ -177,7 +177,7 @@ public record Bank(Client client, Ref ref) {
   }
 
   public Reply<Payment> pay(Order order) {
-    return client.call(Payment.class, ref, "pay", order);
+    return client.repeatable().call(Payment.class, ref, "pay", order);
   }
 
   /** Gives null for an unknown ID. With wait, it waits up to 20 s for an open one to end. */
@@ -190,16 +190,16 @@ public record Bank(Client client, Ref ref) {
   }
 
   public Reply<Payment> cancel(long account, String id) {
-    return client.call(Payment.class, ref, "cancel", account, id);
+    return client.repeatable().call(Payment.class, ref, "cancel", account, id);
   }
 
   public Reply<Payment> returnPayment(Return terms) {
-    return client.call(Payment.class, ref, "return_payment", terms);
+    return client.repeatable().call(Payment.class, ref, "return_payment", terms);
   }
 
   /** A repeat says how it stands. */
   public Reply<RequestStatus> request(Request request) {
-    return client.call(RequestStatus.class, ref, "request", request);
+    return client.repeatable().call(RequestStatus.class, ref, "request", request);
   }
 
   public Reply<Payments> requests(long account, String after) {
@@ -207,11 +207,11 @@ public record Bank(Client client, Ref ref) {
   }
 
   public Reply<Payment> accept(long account, String id) {
-    return client.call(Payment.class, ref, "accept", account, id);
+    return client.repeatable().call(Payment.class, ref, "accept", account, id);
   }
 
   public Reply<Payment> decline(long account, String id) {
-    return client.call(Payment.class, ref, "decline", account, id);
+    return client.repeatable().call(Payment.class, ref, "decline", account, id);
   }
 
   public Reply<Statement> statement(long account, Period period, String after) {

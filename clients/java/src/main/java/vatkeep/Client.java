@@ -21,6 +21,7 @@ import javax.net.ssl.SSLSocketFactory;
 public final class Client implements AutoCloseable {
   private final Tries.Route route;
   private final Supplier<String> traceparent;
+  private final boolean isRepeatable;
 
   /** The arguments come last, so that a refusal need not read them. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -49,9 +50,11 @@ public final class Client implements AutoCloseable {
         tls == null ? (SSLSocketFactory) SSLSocketFactory.getDefault() : tls.getSocketFactory());
     route = new Tries.Route(leader, TimeUnit.MILLISECONDS.convert(timeout));
     traceparent = () -> null;
+    isRepeatable = false;
   }
 
-  private Client(Tries.Route route, Supplier<String> traceparent) {
+  private Client(Tries.Route route, Supplier<String> traceparent, boolean isRepeatable) {
+    this.isRepeatable = isRepeatable;
     this.route = route;
     this.traceparent = Objects.requireNonNull(traceparent, "traceparent");
   }
@@ -61,12 +64,21 @@ public final class Client implements AutoCloseable {
    * calling thread's W3C {@code traceparent}, or null. A kernel before 0.6 refuses such a call.
    */
   public Client withTraceparent(Supplier<String> current) {
-    return new Client(route, current);
+    return new Client(route, current, isRepeatable);
+  }
+
+  /**
+   * Gives a client on the same stream, for calls that are safe to run twice, as a payment with an
+   * ID is. If a restore has lost such a call's key, it runs again, where another fails as
+   * {@code KeyLost}.
+   */
+  public Client repeatable() {
+    return new Client(route, traceparent, true);
   }
 
   /** Calls a method under a fresh idempotency key. */
   public <T> Reply<T> call(Class<T> type, Ref target, String method, Object... args) {
-    return request(callLine(target, Ids.next(), method, args), false, type);
+    return request(callLine(target, Ids.newKey(), method, args), false, type);
   }
 
   /** Repeating this with the same target and key, even after a restart, gives the same outcome. */
@@ -134,8 +146,9 @@ public final class Client implements AutoCloseable {
 
   private <T> Reply<T> send(Line line, boolean isKeyGiven, Function<Connection.Answer, T> read) {
     boolean isLookUp = line.op().equals("outcome");
-    Tries tries =
-        new Tries(new Tries.Request(Values.encode(line), line.key(), isKeyGiven, isLookUp), route);
+    String agedAt = line.key() == null || isLookUp || isRepeatable ? null : line.ref();
+    Tries tries = new Tries(
+        new Tries.Request(Values.encode(line), line.key(), isKeyGiven, isLookUp, agedAt), route);
     Reply<T> reply = new Reply<>(tries.answer, read);
     Threads.LOOP.execute(tries::begin);
     return reply;

@@ -100,12 +100,12 @@ public record Escrow(Client client, Ref ref) implements Recovering {
 
   /** A repeat gets the present status. */
   public Reply<Status> settle(Settlement settlement) {
-    return client.call(Status.class, ref, "settle", settlement);
+    return client.repeatable().call(Status.class, ref, "settle", settlement);
   }
 
   /** With a saved idempotency key, a repeat waits for the first call's answer. */
   public Reply<Status> settle(Settlement settlement, String key) {
-    return client.callWithKey(key, Status.class, ref, "settle", settlement);
+    return client.repeatable().callWithKey(key, Status.class, ref, "settle", settlement);
   }
 
   /** Gives null for an ID that this escrow does not know. */
@@ -120,7 +120,7 @@ public record Escrow(Client client, Ref ref) implements Recovering {
 
   /** It may be sent again, and pays nothing twice. */
   public Reply<FileStatus> submitFile(PaymentFile file) {
-    return client.call(FileStatus.class, ref, "submit_file", file);
+    return client.repeatable().call(FileStatus.class, ref, "submit_file", file);
   }
 
   public Reply<FileStatus> file(String id) {

@@ -12,4 +12,9 @@ public final class Ids {
     long high = System.currentTimeMillis() << 16 | 0x7000 | random.getMostSignificantBits() & 0xfff;
     return new UUID(high, random.getLeastSignificantBits()).toString();
   }
+
+  /** A fresh idempotency key. A repeat under it says how old it is, even in another process. */
+  public static String newKey() {
+    return next().replace("-", "");
+  }
 }

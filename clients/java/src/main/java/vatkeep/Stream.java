@@ -30,6 +30,8 @@ final class Stream {
   long term;
   /** The kernel's ID and then its copies' addresses, if it has copies. */
   List<String> copies;
+  /** When it was granted, or null if it would refuse ages, as a kernel before 0.8 does. */
+  Long openedMs;
   InputStream input;
   OutputStream output;
   private final Dial dial = new Dial();
@@ -86,6 +88,7 @@ final class Stream {
     if (head.startsWith("HTTP/1.1 101")) {
       term = number(head, "vatkeep-term");
       copies = List.of(header(head, "vatkeep-copies", ".*").split(" "));
+      openedMs = number(head, "vatkeep-age") > 0 ? Doubts.nowMs() : null;
       return null;
     }
     int length = (int) Math.min(number(head, "content-length"), MAX_RESPONSE_BYTES);

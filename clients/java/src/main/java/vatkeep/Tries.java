@@ -1,5 +1,7 @@
 package vatkeep;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,20 +19,22 @@ import java.util.function.Function;
  * A kernel that was restored lately cannot speak for a key that the caller chose.
  */
 final class Tries {
-  /** The gateway's limit on a line, less room for its ID. */
-  private static final int MAX_REQUEST_BYTES = (4 << 20) - 32;
+  /** The gateway's limit on a line, less room for its ID and age. */
+  private static final int MAX_REQUEST_BYTES = (4 << 20) - 64;
   private static final long FIRST_BACKOFF_MS = 5;
   private static final long LAST_BACKOFF_MS = 200;
   private static final long LAST_BUSY_BACKOFF_MS = 5_000;
   private static final Failure CLOSED = Failure.unavailable("the client was closed", false);
 
-  record Request(byte[] json, String key, boolean isKeyGiven, boolean isLookUp) {}
+  /** Unless agedAt is null, it is the target's token, and repeats say how old they are. */
+  record Request(byte[] json, String key, boolean isKeyGiven, boolean isLookUp, String agedAt) {}
 
   /** What a client's requests share. */
   static final class Route {
     private final Leader leader;
     private final long timeoutMs;
     private final Room refused = new Room(5);
+    private final Doubts doubts = new Doubts();
     private final Set<Tries> open = new HashSet<>();
     private boolean isClosed;
 
@@ -54,6 +58,9 @@ final class Tries {
   private boolean isDoubted;
   /** A restore may have lost an earlier process's try. */
   private boolean mayBeLost;
+  /** When the first try that may have been admitted was sent, and when the last was. */
+  private Long firstMs;
+  private long sentMs;
   private Future<?> deadline;
   /** How to give up the present wait, and what the caller is then told. */
   private Runnable giveUp;
@@ -66,6 +73,9 @@ final class Tries {
 
   void begin() {
     route.open.add(this);
+    if (request.agedAt() != null && request.isKeyGiven()) {
+      firstMs = route.doubts.firstTry(request.agedAt(), request.key());
+    }
     deadline = Threads.after(route.timeoutMs, () -> stop(Failure.of(
         "TimedOut", Effect.IN_DOUBT, "no outcome within " + route.timeoutMs + " ms", true)));
     if (route.isClosed) {
@@ -81,9 +91,11 @@ final class Tries {
   private void attempt() {
     Leader leader = route.leader;
     if (leader.connection() != null) {
-      BooleanSupplier cancel = leader.connection().send(request.json(), this::answered);
+      sentMs = Doubts.nowMs();
+      byte[] line = withAge(leader.connection().stream.openedMs);
+      BooleanSupplier cancel = leader.connection().send(line, this::answered);
       ifStopped = why -> judge(why, true);
-      giveUp = () -> isDoubted |= !cancel.getAsBoolean();
+      giveUp = () -> doubtIf(!cancel.getAsBoolean());
       return;
     }
     ifStopped = why -> judge(leader.failure);
@@ -96,6 +108,26 @@ final class Tries {
     });
   }
 
+  private byte[] withAge(Long openedMs) {
+    byte[] json = request.json();
+    if (firstMs == null || openedMs == null || firstMs > openedMs) {
+      return json;
+    }
+    byte[] age = ("{\"age_ms\":" + (openedMs - firstMs + 1) + ",").getBytes(StandardCharsets.UTF_8);
+    ByteBuffer line = ByteBuffer.allocate(age.length + json.length - 1);
+    return line.put(age).put(json, 1, json.length - 1).array();
+  }
+
+  private void doubtIf(boolean mayHaveRun) {
+    isDoubted |= mayHaveRun;
+    if (isDoubted && firstMs == null && request.agedAt() != null) {
+      firstMs = sentMs;
+      if (request.isKeyGiven()) {
+        route.doubts.note(request.agedAt(), request.key(), sentMs);
+      }
+    }
+  }
+
   private void answered(Connection.Answer given) {
     Failure failure = given.error();
     if (failure == null) {
@@ -103,7 +135,7 @@ final class Tries {
       answer.complete(given);
       return;
     }
-    isDoubted |= failure.effect() != Effect.DID_NOT_RUN && !failure.isTurnedAway();
+    doubtIf(failure.effect() != Effect.DID_NOT_RUN && !failure.isTurnedAway());
     mayBeLost |= request.isKeyGiven() && given.restored() != null;
     if (failure.retry() && !foundRefusal(failure)) {
       backOff(failure);
