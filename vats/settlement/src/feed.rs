@@ -78,6 +78,18 @@ pub(crate) trait Row: Stored {
     fn only(stamp: Stamp) -> Self;
 }
 
+/// Wherever a feed's rows are kept.
+pub(crate) trait Stamps {
+    /// For a row that is kept, or for the number at which [`Feed::note_pruned`] has left one.
+    fn stamp(&self, number: u64) -> Option<Stamp>;
+}
+
+impl<R: Row> Stamps for Map<u64, R> {
+    fn stamp(&self, number: u64) -> Option<Stamp> {
+        self.get(&number).map(|row| row.stamp())
+    }
+}
+
 /// No row has this number, so that is kept here.
 const LAST_PRUNED: u64 = 0;
 
@@ -194,7 +206,7 @@ impl Feed {
     }
 
     /// The time of the last row that an earlier incarnation wrote.
-    pub fn time_before_restore<R: Row>(&self, rows: &Map<u64, R>) -> Option<Time> {
+    pub fn time_before_restore(&self, rows: &impl Stamps) -> Option<Time> {
         let number = if self.tip.writer == incarnation() { self.tip.branched_after } else { self.tip.last };
         self.stamp_of(rows, number).map(|Stamp(at, _)| at)
     }
@@ -221,20 +233,17 @@ impl Feed {
 
     /// Returns the new row's number.
     pub fn append<R: Row>(&mut self, rows: &mut Map<u64, R>, row: impl FnOnce(Stamp) -> R) -> u64 {
-        self.append_at(now(), rows, row)
+        let row = row(self.advance(now(), 1));
+        rows.insert(&self.tip.last, &row);
+        self.tip.last
     }
 
-    pub fn append_at<R: Row>(
-        &mut self,
-        at: Time,
-        rows: &mut Map<u64, R>,
-        row: impl FnOnce(Stamp) -> R,
-    ) -> u64 {
+    /// Numbers so many more rows, which the caller is to keep with this stamp.
+    pub fn advance(&mut self, at: Time, count: u64) -> Stamp {
         self.note_incarnation();
-        (self.tip.last, self.tip.latest) = (self.tip.last + 1, self.tip.latest.max(at));
-        rows.insert(&self.tip.last, &row(Stamp(at, self.tip.latest.0 - at.0)));
+        (self.tip.last, self.tip.latest) = (self.tip.last + count, self.tip.latest.max(at));
         self.wake();
-        self.tip.last
+        Stamp(at, self.tip.latest.0 - at.0)
     }
 
     /// Ends the wait of all who follow.
@@ -244,12 +253,12 @@ impl Feed {
         }
     }
 
-    fn stamp_of<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Option<Stamp> {
+    fn stamp_of(&self, rows: &impl Stamps, number: u64) -> Option<Stamp> {
         let key = (number > 0).then_some(if number == self.tip.pruned { LAST_PRUNED } else { number })?;
-        rows.get(&key).map(|row| row.stamp())
+        rows.stamp(key)
     }
 
-    fn cursor<R: Row>(&self, rows: &Map<u64, R>, number: u64) -> Cursor {
+    fn cursor(&self, rows: &impl Stamps, number: u64) -> Cursor {
         let Stamp(Time(at), behind) = self.stamp_of(rows, number).unwrap_or_default();
         let mut text = format!("{number}-{at}");
         if behind > 0 {
@@ -262,23 +271,23 @@ impl Feed {
     }
 
     /// The cursor after which the oldest row that is kept comes.
-    pub fn oldest<R: Row>(&self, rows: &Map<u64, R>) -> Cursor {
+    pub fn oldest(&self, rows: &impl Stamps) -> Cursor {
         self.cursor(rows, self.tip.pruned)
     }
 
     /// The last row before any that was written at `time` or later.
-    pub fn before<R: Row>(&self, rows: &Map<u64, R>, time: Time) -> u64 {
+    pub fn before(&self, rows: &impl Stamps, time: Time) -> u64 {
         let (mut low, mut high) = (self.tip.pruned, self.tip.last);
         while low < high {
             let middle = high - (high - low) / 2;
-            let Stamp(at, behind) = rows.get(&middle).expect("rows have no gaps").stamp();
+            let Stamp(at, behind) = rows.stamp(middle).expect("rows have no gaps");
             (low, high) = if at.0 + behind < time.0 { (middle, high) } else { (low, middle - 1) };
         }
         low
     }
 
     /// The number of the cursor's row, if that row is in this history.
-    fn locate<R: Row>(&self, rows: &Map<u64, R>, cursor: &Cursor) -> Result<u64> {
+    fn locate(&self, rows: &impl Stamps, cursor: &Cursor) -> Result<u64> {
         const UNKNOWN: &str = "this cursor may be from a history that was lost, and where the two part is unknown; \
                                read again from the start";
         let mut own = self.branches();
@@ -328,7 +337,7 @@ impl Feed {
     }
 
     /// The row after which a page begins. With no cursor, the page begins at the oldest row that is kept.
-    pub fn start<R: Row>(&self, rows: &Map<u64, R>, after: Option<&Cursor>) -> Result<u64> {
+    pub fn start(&self, rows: &impl Stamps, after: Option<&Cursor>) -> Result<u64> {
         let Some(after) = after else { return Ok(self.tip.pruned) };
         let number = self.locate(rows, after)?;
         ensure!(number >= self.tip.pruned, "everything up to number {} has been pruned", self.tip.pruned);
@@ -342,12 +351,24 @@ impl Feed {
         rows: &Map<u64, R>,
         start: u64,
         limit: Option<usize>,
+        show: impl FnMut(u64, R, &mut Vec<Shown>) -> bool,
+    ) -> Page<Shown, Cursor> {
+        self.page_of(rows, (start + 1..).map_while(|number| rows.get(&number)), start, limit, show)
+    }
+
+    /// The same, given the rows that follow `start`.
+    pub fn page_of<R, Shown>(
+        &self,
+        rows: &impl Stamps,
+        mut following: impl Iterator<Item = R>,
+        start: u64,
+        limit: Option<usize>,
         mut show: impl FnMut(u64, R, &mut Vec<Shown>) -> bool,
     ) -> Page<Shown, Cursor> {
         let (mut shown, mut last) = (Vec::new(), start);
         for number in (start + 1..=self.tip.last).take(page_rows(limit)) {
             last = number;
-            if !show(number, rows.get(&number).expect("rows have no gaps"), &mut shown) {
+            if !show(number, following.next().expect("rows have no gaps"), &mut shown) {
                 break;
             }
         }
@@ -381,8 +402,14 @@ impl Feed {
                 Ok(()) => (_, self.tip.pruned, stamp) = (rows.remove(&number), number, Some(its_stamp)),
             }
         }
-        stamp.inspect(|stamp| rows.insert(&LAST_PRUNED, &R::only(*stamp)));
+        stamp.inspect(|stamp| self.note_pruned(rows, self.tip.pruned, *stamp));
         Ok(Pruned { through: self.tip.pruned, done: self.tip.pruned >= wanted })
+    }
+
+    /// Every row up to this one is gone. Its stamp is kept in `rows`.
+    pub fn note_pruned<R: Row>(&mut self, rows: &mut Map<u64, R>, number: u64, stamp: Stamp) {
+        self.tip.pruned = number;
+        rows.insert(&LAST_PRUNED, &R::only(stamp));
     }
 }
 

@@ -7,6 +7,7 @@ pub mod directory;
 pub mod escrow;
 mod feed;
 mod id;
+mod layout;
 pub mod ledger;
 mod packing;
 mod party;
@@ -25,6 +26,8 @@ pub use escrow::{
 };
 pub use feed::{Cursor, Parted, Pruned, Source};
 pub use id::{deal_id, deal_name, earlier_deal_name};
+#[doc(hidden)]
+pub use layout::Layout;
 pub use ledger::{
     Acceptance, AccountControls, Balance, Controls, Entry, Freeze, Hold, HoldCalls, HoldResolution, Ledger,
     LedgerCalls, LedgerReader, LedgerReaderCalls, Limits, Mandate, MandateCalls, OpenHold, Position,

@@ -60,6 +60,9 @@ pub struct Welcome {
     /// The ledger holds nothing new for the escrow until that calls `knows_currency`.
     #[serde(default, rename = "has_late_currency", skip_serializing_if = "is_default")]
     pub has_late_currency: bool,
+    /// It takes no try until it has this escrow's book, which it has asked for.
+    #[serde(default, rename = "awaits_book", skip_serializing_if = "is_default")]
+    pub awaits_book: bool,
 }
 
 impl Welcome {
@@ -194,7 +197,8 @@ impl Ledger {
             self.admit(tie, joiner, last_try)?;
         }
         let connection = self.connections.get(tie).expect("it has been admitted");
-        let has_tries = last_try > 0;
+        let (has_tries, awaits_book) =
+            (last_try > 0, self.is_sure() && (lacks_book || connection.lack == Lack::Book));
         self.read_clocks();
         if lacks_book {
             self.ask_for_book(tie, connection);
@@ -207,6 +211,7 @@ impl Ledger {
             has_tries,
             receipt: Role::receipt(self),
             has_late_currency: self.has_late_currency(),
+            awaits_book,
         })
     }
 

@@ -1,7 +1,7 @@
 //! Deleting the tries that ended [long enough](crate::retention) ago, with the keys of their dated IDs.
 
-use super::{Act, Ledger, keys::Key, tries::Ended};
-use crate::{SLICE_ROWS, packing::unpack, party::Role};
+use super::{Act, Ledger, keys::Key};
+use crate::{SLICE_ROWS, party::Role};
 
 impl Ledger {
     pub(super) fn read_clocks(&mut self) {
@@ -21,13 +21,13 @@ impl Ledger {
         }
         let (horizon, mut room) = (self.retention.horizon(&mut self.clocks), 2 * SLICE_ROWS);
         while room > 0 {
-            let Some((name, row)) = self.tries.ended.iter_from(&(self.swept + 1, 0)).next() else {
+            let Some((name, ended)) = self.tries.next_ended((self.swept + 1, 0)) else {
                 self.swept = 0;
                 return true;
             };
-            let Ended { share, at, end, tag } = unpack(&row);
+            let share = &ended.share;
             room = room.saturating_sub(share.moves.len());
-            if at > horizon {
+            if ended.at > horizon {
                 self.swept = name.0;
                 continue;
             }
@@ -44,13 +44,7 @@ impl Ledger {
                     }
                 }
             }
-            if share.leg_count == 0 && share.id.as_bytes() == crate::wire::DEAL_FACT.as_bytes() {
-                let share = crate::wire::Share { sealed: Default::default(), ..share };
-                let at = super::tries::first_ended(&row).at;
-                self.tries.deal_facts.insert(&name, &crate::packing::pack(&Ended { share, at, end, tag }));
-            }
-            self.tries.ended.remove(&name);
-            self.tries.forgotten.insert(&name.0, &self.tries.forgotten.get(&name.0).unwrap_or(0).max(name.1));
+            self.tries.forget(name, ended);
         }
         false
     }

@@ -2,10 +2,9 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Ledger, TryName, tries::Held};
+use super::{Ledger, TryName, records::Held};
 use crate::{
     Cursor, Page, SLICE_ROWS,
-    packing::unpack,
     wire::{Move, Unended},
 };
 
@@ -45,16 +44,16 @@ impl Ledger {
         };
         let earlier = self.earlier.holds.iter_after(Some(&earlier));
         let earlier = earlier.map(|(number, hold)| (Cursor::Number(number), self.show_hold(number, hold)));
-        let later = self.tries.held.iter_from(&after.0).flat_map(|(name, row)| {
-            let holds = self.show_try(name, unpack(&row)).filter(move |it| (name, it.hold) > after);
+        let later = self.tries.holds_from(after.0).flat_map(|(name, held)| {
+            let holds = self.show_try(name, held).filter(move |it| (name, it.hold) > after);
             holds.map(move |it| (Cursor::Text(format!("{}-{}-{}", name.0, name.1, it.hold)), it))
         });
         Ok(Page::of(earlier.chain(later), limit, |_, hold| Some(hold)))
     }
 
     pub(super) fn list_unended(&self, after: Option<TryName>) -> Page<Unended, TryName> {
-        Page::of(self.tries.held.iter_after(after.as_ref()), Some(SLICE_ROWS), |_, row| {
-            let Held { share, .. } = unpack(&row);
+        let holds = self.tries.holds_from(after.unwrap_or_default()).filter(|(name, _)| Some(*name) != after);
+        Page::of(holds, Some(SLICE_ROWS), |_, Held { share, .. }| {
             let &Move { account, amount, .. } = share.debits().next().filter(|_| share.leg_count == 2)?;
             let (id, amount) = (share.id.into(), amount.checked_neg()?);
             Some(Unended { id, account, payee: share.payee?, amount, reference: share.reference })

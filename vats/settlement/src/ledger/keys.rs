@@ -82,7 +82,7 @@ impl Ledger {
         let other_arbiter = || refused(Cause::IdUsed, "has had this deal from an arbiter of another version");
         let key = self.key_of(id, account);
         match key {
-            Some(Key::Try(name)) if self.tries.held.contains(&name) => return Err(under_way()),
+            Some(Key::Try(name)) if self.tries.is_held(name) => return Err(under_way()),
             Some(Key::Hold(_, hold)) if self.earlier.holds.contains(&hold) => return Err(under_way()),
             Some(Key::Try(name)) => return Err(Objection::Paid(self.connections.owner(name))),
             Some(Key::Hold(escrow, _)) => return Err(self.paid_earlier(escrow)),
@@ -157,7 +157,7 @@ impl Ledger {
     pub(super) fn refund_once_free(&mut self, id: &Id, account: u64) {
         match self.key_of(id, account) {
             None => self.take_key(id, account, Key::Refunded, false),
-            Some(Key::Try(name)) if self.tries.held.contains(&name) => {
+            Some(Key::Try(name)) if self.tries.is_held(name) => {
                 self.keys.refunded_later.insert(&self.key_name(id, account), &())
             }
             Some(_) => {}

@@ -110,7 +110,7 @@ impl Ledger {
         may_wait: bool,
     ) -> Result<(), Objection> {
         let (name, is_deal) = ((session.connection.number, number), timeout_ms.is_none());
-        if self.tries.held.contains(&name) {
+        if self.tries.is_held(name) {
             return self.confirm_hold(session, number, is_deal);
         }
         if self.has_late_currency() && !self.connections.knows_currency_at(name) {
@@ -142,9 +142,9 @@ impl Ledger {
         match effect {
             Some(Effect::Agree) => _ = self.tries.unscreened.remove(&name),
             Some(Effect::DeclineHold) => {
-                let held = self.tries.hold(name);
+                let held = self.tries.hold(name).expect("the ledger holds it");
                 let moves = held.share.moves.clone();
-                self.decline_hold(session, number, held);
+                self.end_hold_of(session, number, held, End::Refunded, None);
                 self.review_funds(&moves);
             }
             other => assert!(other.is_none(), "a hold is only agreed to or declined"),
@@ -161,9 +161,9 @@ impl Ledger {
         share: Option<Share>,
     ) -> Result<(), Objection> {
         let name = (session.connection.number, number);
-        let row = self.tries.held.remove(&name);
-        let record = if row.is_some() { Record::Held } else { self.tries.ended_record(name) };
-        let is_pruned = record == Record::Nothing && self.tries.forgotten.get(&name.0) >= Some(number);
+        let held = self.tries.hold(name);
+        let record = if held.is_some() { Record::Held } else { self.tries.ended_record(name) };
+        let is_pruned = record == Record::Nothing && self.tries.is_forgotten(name);
         let mut unheld = share.as_ref().map(|share| Unheld {
             ledger: self,
             session,
@@ -174,10 +174,12 @@ impl Ledger {
             may_wait: false,
         });
         let Step { effect, answer } = rules::end(record, end, unheld.as_mut(), is_pruned);
-        match (effect, row, share) {
-            (Some(Effect::End(end)), Some(row), _) => self.end_row(session, number, row, end, tag),
+        match (effect, held, share) {
+            (Some(Effect::End(end)), Some(held), _) => {
+                self.end_hold_of(session, number, held, end, Some(tag))
+            }
             (Some(Effect::Refund), None, Some(share)) => self.keep_refund(name, share, Some(tag)),
-            (effect, row, _) => assert!(effect.is_none() && row.is_none(), "an end leaves no hold"),
+            (effect, held, _) => assert!(effect.is_none() && held.is_none(), "an end leaves no hold"),
         }
         answer
     }

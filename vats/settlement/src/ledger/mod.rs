@@ -18,6 +18,7 @@ mod members;
 mod migrate;
 mod offers;
 mod overdue;
+mod records;
 mod recount;
 mod recovery;
 mod room;
@@ -42,6 +43,7 @@ pub use members::Acceptance;
 use migrate::{Caller, EarlierRows, LedgerV1, PutBack, Reserved, too_old};
 pub use migrate::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
 use overdue::HoldAlarms;
+use records::{Tries, TryName};
 use recount::Days;
 pub(crate) use recovery::IS_CLOSED;
 use recovery::{Act, Restoration};
@@ -50,7 +52,6 @@ use screening::Hook;
 pub use screening::{Proposal, ProposedLeg, SCREEN_GRANT, Screening, Verdict};
 use statement::Change;
 pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
-use tries::{Tries, TryName};
 use vatkeep_sdk::prelude::*;
 
 use crate::{
@@ -751,6 +752,8 @@ impl Ledger {
         self.read_clocks();
         self.counts.total += i128::from(change.amount);
         let (time, recovered) = (self.take_line_time(), self.mark_if_closed(&change));
-        self.feed.append_at(time, &mut self.statement, |at| Change { at, recovered, ..change })
+        let at = self.feed.advance(time, 1);
+        self.statement.insert(&self.feed.last(), &Change { at, recovered, ..change });
+        self.feed.last()
     }
 }

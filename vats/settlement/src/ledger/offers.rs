@@ -72,7 +72,7 @@ impl Ledger {
                 let mut funds = self.accounts.get(&it.account)?;
                 let offers = self.tries.offers.iter_from(&(it.account, TryName::default())).take(MAX_LEGS);
                 for ((_, name), amount) in offers.take_while(|(key, _)| key.0 == it.account) {
-                    if self.tries.held.contains(&name) {
+                    if self.tries.is_held(name) {
                         funds.end(amount, Decision::Release);
                         has_offers = true;
                     }

@@ -6,13 +6,12 @@
 use vatkeep_sdk::{granted, prelude::*};
 use vatkeep_settlement_core::ledger::{self as rules, Effect, Step};
 
-use super::{Act, Connection, Ledger, TryName, tries::Held};
+use super::{Act, Connection, Ledger, TryName, records::Held};
 use crate::{
     Accounts, Cause, DEFAULT_TIMEOUT_MS, Side,
     cause::Reason,
-    packing::unpack,
     party::{Role, Tie, check_address, recorded},
-    wire::{Move, Objection},
+    wire::{End, Move, Objection},
 };
 
 /// The name under which a hook grants an object that has the method `screen(Proposal) -> Verdict`.
@@ -228,7 +227,7 @@ impl Ledger {
         let found = self.connections.get(tie).and_then(|connection| {
             let name = (connection.number, number);
             let due = self.tries.unscreened.get(&name).filter(|it| it.history == incarnation())?.due;
-            Some((connection, unpack(&self.tries.held.get(&name)?), due))
+            Some((connection, self.tries.hold(name)?, due))
         });
         found.ok_or_else(|| Cause::LedgerUnavailable.refusal("the ledger was restored, or the try has ended"))
     }
@@ -262,7 +261,7 @@ impl Ledger {
         self.tries.unscreened.remove(&name);
         if is_declined {
             let mut session = self.begin_session(connection);
-            self.decline_hold(&mut session, number, held);
+            self.end_hold_of(&mut session, number, held, End::Refunded, None);
             self.end_session(&session);
         }
         Ok(())

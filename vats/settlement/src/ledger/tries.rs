@@ -2,61 +2,25 @@
 
 use std::cell::LazyCell;
 
-use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement_core::ledger::Record;
 
 use super::{
-    Change, Connection, ConnectionNo, Ledger, Terms, account::overflow, keys::Key, mandate::Sums, room::Fit,
-    screening::Unscreened,
+    Change, Connection, Ledger, Terms,
+    account::overflow,
+    keys::Key,
+    mandate::Sums,
+    records::{Ended, Held, TryName},
+    room::Fit,
 };
 use crate::{
     Accounts, Cause, Decision, MAX_NAME_BYTES,
     cause::Reason,
     id::{Id, check_id},
-    packing::{append, pack, unpack},
     resync::Dated,
     wire::{self, End, Item, MAX_LEGS, MAX_REFERENCE_BYTES, Move, Objection, Objections, Owner, Share},
 };
 
 const MAX_SEALED_BYTES: usize = 256 << 10;
-
-pub(super) type TryName = (ConnectionNo, u64);
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Held {
-    pub share: Share,
-    pub since: Time,
-    /// The number of its first leg among the ledger's holds.
-    pub first: u64,
-    /// The first of the holds with which it shares an alarm.
-    pub group: Option<u64>,
-    pub mandate: Option<String>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Ended {
-    pub share: Share,
-    pub end: End,
-    /// Shows its escrow that the end is its own. A try that the ledger declined has none.
-    pub tag: Option<[u8; 8]>,
-    pub at: Time,
-}
-
-/// If a book has put a try back, or the clock had been set back, the time of its first end follows its row.
-pub(super) fn first_ended(row: &[u8]) -> Dated {
-    let (Ended { at, .. }, rest) = postcard::take_from_bytes(row).expect("this vat packed it");
-    if rest.is_empty() {
-        return at.into();
-    }
-    // Version 0.7 did not say whether it is exact.
-    let (dated, rest) = postcard::take_from_bytes(rest).expect("this vat packed it");
-    Dated { is_exact: !rest.is_empty() && unpack(rest), ..dated }
-}
-
-pub(super) fn append_date(row: &mut Vec<u8>, dated: &Dated) {
-    append(row, &(dated, dated.is_exact));
-}
 
 /// What all the items of a batch share, so that each is read and written once.
 pub(super) struct Session {
@@ -94,51 +58,6 @@ pub(super) fn check_size(share: &Share) -> Result<()> {
         && share.payer.iter().chain(&share.payee).all(|side| side.ledger.len() <= MAX_NAME_BYTES);
     ensure!(fits, "a try of the batch is past a limit");
     Ok(())
-}
-
-/// What it has of each try.
-#[section]
-#[derive(Default)]
-pub(super) struct Tries {
-    #[map(name = "held")]
-    pub held: Map<TryName, Bytes>,
-    #[map(name = "ended")]
-    pub ended: Map<TryName, Bytes>,
-    /// The rows that it had as a deal's witness, without their terms, once those are pruned.
-    #[map(name = "deal_facts")]
-    pub deal_facts: Map<TryName, Bytes>,
-    /// The latest try of each connection whose end has been deleted.
-    #[map(name = "forgotten")]
-    pub forgotten: Map<ConnectionNo, u64>,
-    #[map(name = "unscreened")]
-    pub unscreened: Map<TryName, Unscreened>,
-    /// What each [offer](super::offers) holds, by account and try.
-    #[map(name = "offers")]
-    pub offers: Map<(u64, TryName), i64>,
-    /// What an offer must leave its payer, by account and ID.
-    #[map(name = "kept_back")]
-    pub kept_back: Map<(u64, String), i64>,
-    /// One row, if a bank has queues here: the history in which those are whole.
-    #[map(name = "offers_resumed_in")]
-    pub offers_resumed_in: Map<u8, u64>,
-    /// The hold that had a deal's key when a book put the deal back.
-    #[map(name = "rivals")]
-    pub rivals: Map<TryName, TryName>,
-}
-
-impl Tries {
-    pub fn hold(&self, name: TryName) -> Held {
-        unpack(&self.held.get(&name).expect("the ledger holds it"))
-    }
-
-    /// For a try that it does not hold.
-    pub fn ended_record(&self, name: TryName) -> Record {
-        match self.ended.get(&name).map(|row| unpack(&row)) {
-            Some(Ended { tag: Some(_), end, .. }) => Record::Ended(end),
-            Some(Ended { tag: None, .. }) => Record::Declined,
-            None => Record::Nothing,
-        }
-    }
 }
 
 impl Ledger {
@@ -179,8 +98,8 @@ impl Ledger {
                             earlier: Vec::new(),
                         });
                         let earlier = (self.counts.ended == ended)
-                            .then(|| self.tries.ended.get(&(session.connection.number, number)));
-                        times.earlier.extend(earlier.flatten().map(|row| (place, tell(first_ended(&row)))));
+                            .then(|| self.tries.ended((session.connection.number, number)));
+                        times.earlier.extend(earlier.flatten().map(|it| (place, tell(it.first_ended()))));
                     }
                     done
                 }
@@ -288,42 +207,29 @@ impl Ledger {
         self.counts.reserved += share.moves.len() as u64;
         let group = timeout_ms.map(|ms| self.alarms.expect_end(first, ms));
         let mandate = session.mandate().map(str::to_owned);
-        self.tries.held.insert(&name, &pack(&Held { share, since: now(), first, group, mandate }));
+        self.tries.keep_hold(name, Held { share, since: now(), first, group, mandate });
     }
 
     /// For a share that holds no money, and whose keys no other try has.
     pub(super) fn keep_refund(&mut self, name: TryName, share: Share, tag: Option<[u8; 8]>) {
         share.debits().for_each(|it| self.take_key(&share.id, it.account, Key::Refunded, false));
-        self.tries.ended.insert(&name, &pack(&Ended { share, end: End::Refunded, tag, at: now() }));
+        self.tries.keep_end(name, Ended { share, end: End::Refunded, tag, at: now(), dated: None });
     }
 
-    /// For a `row` that has been taken from `held`.
-    pub(super) fn end_row(
+    /// Without a `tag`, the ledger declines a hold on which it has yet to vote.
+    pub(super) fn end_hold_of(
         &mut self,
         session: &mut Session,
         number: u64,
-        mut row: Bytes,
+        held: Held,
         end: End,
-        tag: [u8; 8],
+        tag: Option<[u8; 8]>,
     ) {
-        let name = (session.connection.number, number);
-        // Both rows begin with the share, so that is not packed again.
-        let (share, rest) = postcard::take_from_bytes(&row).expect("this vat packed it");
-        let ((since, first, group, mandate), share_bytes) = (unpack(rest), row.len() - rest.len());
-        self.end_held(session, number, &Held { share, since, first, group, mandate }, end);
-        row.truncate(share_bytes);
-        append(&mut row, &(end, Some(tag), now()));
-        let dated = session.dated.or_else(|| self.feed.is_set_back().then(|| self.date()));
-        dated.inspect(|dated| append_date(&mut row, dated));
-        self.tries.ended.insert(&name, &row);
-    }
-
-    /// For a hold on which the ledger has yet to vote.
-    pub(super) fn decline_hold(&mut self, session: &mut Session, number: u64, held: Held) {
-        let (name, end) = ((session.connection.number, number), End::Refunded);
-        self.tries.held.remove(&name);
         self.end_held(session, number, &held, end);
-        self.tries.ended.insert(&name, &pack(&Ended { share: held.share, end, tag: None, at: now() }));
+        let dated =
+            session.dated.or_else(|| self.feed.is_set_back().then(|| self.date())).filter(|_| tag.is_some());
+        let ended = Ended { share: held.share, end, tag, at: now(), dated };
+        self.tries.end_hold((session.connection.number, number), ended);
     }
 
     pub(super) fn end_held(
@@ -433,7 +339,7 @@ impl Ledger {
         let mut paid = Vec::new();
         for (_, connection) in self.connections.of(address) {
             let name = (connection.number, number);
-            match self.tries.ended.get(&name).map(|row| unpack::<Ended>(&row)) {
+            match self.tries.ended(name) {
                 Some(Ended { share, end: End::Committed, .. })
                     if share.id == *id && share.leg_count == leg_count =>
                 {
@@ -441,15 +347,10 @@ impl Ledger {
                 }
                 Some(Ended { share, .. }) if share.id == *id => return Err(other_legs()),
                 Some(_) => {}
-                None if self
-                    .tries
-                    .held
-                    .get(&name)
-                    .is_some_and(|row| unpack::<Held>(&row).share.id == *id) =>
-                {
+                None if self.tries.hold(name).is_some_and(|held| held.share.id == *id) => {
                     return Err(still_held());
                 }
-                None if self.tries.forgotten.get(&name.0) >= Some(number) => return Err(pruned()),
+                None if self.tries.is_forgotten(name) => return Err(pruned()),
                 None => {}
             }
         }

@@ -37,8 +37,7 @@ fn a_repeat_by_a_root_that_a_restore_has_made_unknown_is_not_said_to_have_other_
 }
 
 #[test]
-#[should_panic = "has yet to recover"]
-fn known_issue_connect_is_answered_before_a_rebuilt_ledger_has_its_book() {
+fn connect_is_answered_once_a_rebuilt_ledger_has_its_book() {
     let world = World::new();
     let mut market = Enrolled::new(&world);
     let pending = Vec::from_iter((0..900).map(|it| market.settle(&it.to_string(), 1)));

@@ -21,6 +21,8 @@ use crate::{
 const NO_ROOM: &str = "the way to the ledger has no room; repeat it later";
 /// With their pauses, these take about half a minute.
 const MOST_RETRIES: u32 = 14;
+/// With their pauses, these take about 13 s.
+const BOOK_LOOKS: u32 = 9;
 const DISCONNECTED: &str = "it has been disconnected";
 const RESTORED: &str = "the escrow was restored; `connect` again once it has heard from its directory";
 
@@ -159,7 +161,31 @@ failures.push(Unconnected { ledger: name.clone(), error });
         wait(&words, patience).await;
         words.into_iter().try_for_each(heard)?;
     }
+    let is_awaited = |met: &Met| asker == Asker::Operator && met.as_ref().is_ok_and(|it| it.1.awaits_book);
+    let awaited = ledgers.iter().zip(&met).filter(|((name, _), met)| is_awaited(met) && added.contains(name));
+    await_books(this, awaited.map(|((name, _), _)| name.clone()).collect()).await;
     Ok(failures)
+}
+
+/// Waits until these ledgers have their books, and take tries. A book may need an absent ledger or an operator, so it does not wait long.
+async fn await_books(this: Ref<Escrow>, mut names: Vec<String>) {
+    for failures in 0..BOOK_LOOKS {
+        if names.is_empty() {
+            break;
+        }
+        crate::party::pause(failures).await;
+        let probe = |name: &String| this.read(|escrow| Escrow::probe(&escrow.links.get(name), name, None));
+        let probes = Vec::from_iter(names.iter().map(probe));
+        wait(&probes, Some(crate::PATIENCE)).await;
+        names = this.read(|escrow| {
+            let waits = |(name, probe): &(&String, &Promise<_>)| {
+                probe
+                    .settled()
+                    .is_some_and(|answer| answer.is_err() || !escrow.is_ready(&escrow.links.get(name)))
+            };
+            names.iter().zip(&probes).filter(waits).map(|(name, _)| name.clone()).collect()
+        });
+    }
 }
 
 pub(in crate::escrow) async fn open_links(this: Ref<Escrow>, names: &[String]) -> Result<()> {

@@ -7,9 +7,8 @@ use crate::{
     Decision,
     ledger::{
         Connection, ConnectionNo, HoldResolution, Ledger, Screening, Terms, TryName, controls::Control,
-        door::Joiner, mandate::State, recount::Cut, tries::Held,
+        door::Joiner, mandate::State, records::Held, recount::Cut,
     },
-    packing::unpack,
     party::{Gift, Note, Party, Role, Tie},
     wire::{End, Move},
 };
@@ -183,8 +182,9 @@ impl Ledger {
 
     /// Ends a try of an escrow that is gone for good, with all its holds here, if this hold is of one.
     pub(in crate::ledger) fn resolve_orphan(&mut self, hold: u64, decision: Decision, note: &str) {
-        let has_it = |Held { first, share, .. }| (first..first + share.moves.len() as u64).contains(&hold);
-        let find = |(connection, _)| self.tries.holds_of(connection, 0).find(|(_, row)| has_it(unpack(row)));
+        let has_it =
+            |Held { first, share, .. }: &Held| (*first..first + share.moves.len() as u64).contains(&hold);
+        let find = |(connection, _)| self.tries.holds_of(connection, 0).find(|(_, held)| has_it(held));
         if let Some((name, _)) = self.recovery.orphaned.iter().find_map(find) {
             self.end_orphan(name, decision, note);
             self.log(&Act::Resolve(name, decision, note.to_owned()));
@@ -192,11 +192,11 @@ impl Ledger {
     }
 
     fn end_orphan(&mut self, name: TryName, decision: Decision, note: &str) {
-        let (Some(row), Some(escrow)) = (self.tries.held.get(&name), self.recovery.orphaned.get(&name.0))
+        let (Some(Held { share, first, .. }), Some(escrow)) =
+            (self.tries.hold(name), self.recovery.orphaned.get(&name.0))
         else {
             return;
         };
-        let Held { share, first, .. } = unpack(&row);
         for (hold, &Move { leg, account, amount }) in (first..).zip(&share.moves) {
             let (id, note) = (share.id.to_string(), note.to_owned());
             self.resolutions

@@ -31,7 +31,7 @@ impl LedgerAgent {
     /// Whether it has pruned a try after this one.
     pub fn has_pruned(&self, name: String, after: u64) -> Result<bool> {
         self.serve(name, None, |ledger, _, connection| {
-            Ok(ledger.tries.forgotten.get(&connection.number) > Some(after))
+            Ok(ledger.tries.last_forgotten(connection.number) > after)
         })
     }
 

@@ -12,9 +12,9 @@ use crate::{
         Connection, Ledger, Terms, TryName,
         keys::Key,
         mandate::Sums,
-        tries::{Ended, Held, Session, append_date, check_size},
+        records::{Ended, Held},
+        tries::{Session, check_size},
     },
-    packing::{pack, unpack},
     party::{Role, Tie},
     resync::{Booked, Dates, read_book},
     wire::{End, Move, Share},
@@ -143,15 +143,13 @@ impl Ledger {
             Booked::End { number, end, .. } => (number, Entry::End(end)),
             Booked::Try { number, end, .. } => {
                 let in_gap = number > gap;
-                let is_pruned =
-                    !in_gap && number <= self.tries.forgotten.get(&connection.number).unwrap_or(0);
+                let is_pruned = !in_gap && number <= self.tries.last_forgotten(connection.number);
                 (number, Entry::Try { end: end.map(|(end, _)| end), in_gap, is_pruned })
             }
             Booked::Keys(..) | Booked::Earlier { .. } | Booked::Listed(..) => return true,
         };
         let name = (connection.number, number);
-        let record =
-            if self.tries.held.contains(&name) { Record::Held } else { self.tries.ended_record(name) };
+        let record = if self.tries.is_held(name) { Record::Held } else { self.tries.ended_record(name) };
         record.take_entry(entry).is_some()
     }
 
@@ -185,9 +183,8 @@ impl Ledger {
         let name = |number: u64| (session.connection.number, number);
         let (number, share, timeout_ms, end) = match entry {
             Booked::End { number, end, tag } | Booked::Try { number, end: Some((end, tag)), .. }
-                if let Some(row) = self.tries.held.get(&name(number)) =>
+                if let Some(Held { share, .. }) = self.tries.hold(name(number)) =>
             {
-                let Held { share, .. } = unpack(&row);
                 if end == End::Committed {
                     self.claim_keys(name(number), &share, false);
                 }
@@ -246,9 +243,10 @@ impl Ledger {
             self.end_held(session, number, &held, end);
             self.review_funds(&moves);
         }
-        let mut row = pack(&Ended { share: held.share, end, tag: Some(tag), at: held.since });
-        session.dated.inspect(|dated| append_date(&mut row, dated));
-        self.tries.ended.insert(&name, &row);
+        self.tries.keep_end(
+            name,
+            Ended { share: held.share, end, tag: Some(tag), at: held.since, dated: session.dated },
+        );
         Ok(true)
     }
 
@@ -268,7 +266,7 @@ impl Ledger {
             let key = self.key_of(&share.id, account);
             let earlier = match key {
                 Some(Key::Try(other)) if self.connections.are_one_try(other, name) => None,
-                Some(Key::Try(other)) if other != name && !self.tries.held.contains(&other) => Some("paid"),
+                Some(Key::Try(other)) if other != name && !self.tries.is_held(other) => Some("paid"),
                 Some(Key::Hold(_, hold)) if !self.earlier.holds.contains(&hold) => Some("paid"),
                 Some(Key::Refunded) if self.is_open() => Some("refunded"),
                 _ => None,

@@ -8,19 +8,17 @@ use vatkeep_settlement_core::ledger::Standing;
 use super::LedgerAgent;
 use crate::{
     escrow::{EscrowAgent, EscrowAgentCalls},
-    ledger::{ConnectionNo, Ledger, TryName, keys::Key, overdue::OVERDUE, tries::Ended},
-    packing::unpack,
+    ledger::{ConnectionNo, Ledger, TryName, keys::Key, overdue::OVERDUE},
     party::{GRANT, Role},
     wire::{End, Move},
 };
 
 impl Ledger {
     pub(super) fn has_lost_key(&self, name: TryName) -> bool {
-        let share = self.tries.hold(name).share;
+        let share = self.tries.hold(name).expect("the ledger holds it").share;
         let is_own = |it: &Move| matches!(self.key_of(&share.id, it.account), Some(Key::Try(holder)) if holder == name || self.connections.are_one_try(holder, name));
         let stands = |rival: TryName| {
-            self.tries.held.contains(&rival)
-                || self.tries.ended.get(&rival).is_some_and(|row| unpack::<Ended>(&row).end != End::Dropped)
+            self.tries.is_held(rival) || self.tries.ended(rival).is_some_and(|it| it.end != End::Dropped)
         };
         !share.debits().all(is_own) || self.tries.rivals.get(&name).is_some_and(stands)
     }
@@ -35,7 +33,7 @@ impl Ledger {
         if self.has_lost_key(name) {
             return Standing::KeyTaken;
         }
-        let held = self.tries.hold(name);
+        let held = self.tries.hold(name).expect("the ledger holds it");
         let was_freed = |it: &Move| {
             let own: i64 =
                 held.share.debits().filter(|other| other.account == it.account).map(|it| -it.amount).sum();
