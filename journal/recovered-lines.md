@@ -52,7 +52,7 @@ A worker of 0.6 that outlasts its vat's upgrade gives new rows the old keys. The
 The vat cannot tell either, until a page too late.
 
 So a vat that goes straight from 0.6 to this version has a worker of 0.7 keep the old keys too. Then every older worker has given the same keys, and a new one changes over at a time that it saves.
-Where 0.7 upgraded the vat, nothing records which worker showed a row.
+Where 0.7 upgraded the vat, nothing records which worker showed a row. So the rows from then until the take-over are [in doubt](bugs/upgrade-changed-webhook-keys.md).
 
 ## What it costs
 

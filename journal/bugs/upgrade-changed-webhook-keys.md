@@ -6,3 +6,7 @@
 - **Cost:** Those rows can still share a key, as in 0.6. A ledger's backup of 0.6 recovers only once it is upgraded again, as an escrow's does.
 - **Test:** `rows_of_0_6_keep_their_keys_through_an_upgrade_and_later_ones_name_their_vat`, which failed before the fix, and `a_restore_keeps_each_line_on_its_side_of_the_upgrade`, which came after it. None follows a bank.
 - **Left:** A restore gives a new time to a bank's notice, and to a line that an escrow of 0.6 gives back. Nothing else tells such a row from a new one.
+- **Later:** A worker of 0.6 that outlasted an upgrade by 0.7 went on with its keys, and left the same files as one of 0.7. A worker that inherits such a cursor now counts every row
+  from that upgrade to its take-over as in doubt: it stops, and with `--both-keys` posts both. A bank also says that it has run 0.6 and may have been restored, which covers a backup with no notice.
+  The price is a stop for users whose last worker was of 0.7. Posting both keys unasked was rejected, since a receiver that reads only `key` would still book the row twice.
+  Tests: `a_row_that_a_worker_of_0_6_may_have_shown_after_an_upgrade_to_0_7_is_in_doubt`, which was an expected failure, and `a_worker_stops_so_too_if_the_backup_of_0_6_had_no_notice`.

@@ -34,7 +34,7 @@ pub struct Source {
     /// saved it. So `upgraded` has one of 0.7 go on with the keys of 0.6 too, and a later one changes keys as it takes over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_0_6: Option<Time>,
-    /// No row so far has a later time.
+    /// If it has run 0.6: no row so far has a later time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest: Option<Time>,
 }
@@ -43,7 +43,7 @@ impl Source {
     pub fn here(upgraded: Option<Time>, has_skipped_0_7: bool, latest: Time) -> Self {
         let left_0_6 = upgraded.filter(|_| has_skipped_0_7);
         let upgraded = left_0_6.map_or(upgraded, |_| Some(Time::NEVER));
-        Self { address: vatkeep_sdk::address(), upgraded, left_0_6, latest: left_0_6.map(|_| latest) }
+        Self { address: vatkeep_sdk::address(), upgraded, left_0_6, latest: upgraded.map(|_| latest) }
     }
 }
 

@@ -18,7 +18,7 @@ use vatkeep_node::files;
 
 use super::{
     Refusal,
-    keys::{Changeover, Event, Source, event_of},
+    keys::{Changeover, Event, Past, Shared, Source, event_of},
     pause,
 };
 use crate::call::Target;
@@ -48,7 +48,7 @@ pub enum WorkerVerb {
         /// Keeps how far it has come. Without the file, it begins at the oldest row
         #[arg(long, value_name = "FILE")]
         cursor: PathBuf,
-        /// Where a restore has left a row's key in doubt, post it with an `other_key` too, and do not stop
+        /// Where a restore or an upgrade has left a row's key in doubt, post it with an `other_key` too, and do not stop
         #[arg(long)]
         both_keys: bool,
     },
@@ -81,8 +81,8 @@ struct Page {
     rows: Vec<Row>,
     next: Option<String>,
     /// A bank says this where a ledger or an escrow refuses the cursor.
-    last_shared: Option<u64>,
-    last_shared_at: Option<u64>,
+    #[serde(flatten)]
+    shared: Shared,
 }
 
 #[derive(Deserialize)]
@@ -163,7 +163,7 @@ fn keep_changeover(
 ) -> Result<Option<Changeover>> {
     let text = files::exists(path)?.then(|| files::read_text(path)).transpose()?;
     let kept = text.map(|text| serde_json::from_str(&text)).transpose();
-    let kept = kept.with_context(|| format!("cannot read {}", path.display()))?;
+    let kept = kept.with_context(|| format!("cannot read {}", path.display()))?.flatten();
     let reviewed = review(kept);
     if reviewed != kept {
         files::write_file(path, &serde_json::to_vec(&reviewed)?, 0o600)?;
@@ -274,29 +274,35 @@ impl Worker {
 
     /// The cursor is saved only after its rows have been taken.
     async fn deliver(&self, path: &Path, both_keys: bool) -> Result<()> {
-        let _alone = files::lock(&path.with_added_extension("lock"), |file| Ok(file.try_lock()?))
+        let (lock, keys) = (path.with_added_extension("lock"), path.with_added_extension("keys"));
+        let is_used = files::exists(&lock)? || files::exists(path)?;
+        let _alone = files::lock(&lock, |file| Ok(file.try_lock()?))
             .with_context(|| format!("another worker may be using {}", path.display()))?;
         let mut cursor =
             files::exists(path)?.then(|| files::read_text(path)).transpose()?.map(|it| it.trim().to_owned());
+        if !is_used && !files::exists(&keys)? {
+            files::write_file(&keys, b"null", 0o600)?;
+        }
+        let is_inherited = !files::exists(&keys)?;
+        let latest = if is_inherited { self.source().await?.and_then(|it| it.latest) } else { None };
         loop {
             let restored = |last_shared: u64| json!({ "type": "restored", "data": { "last_shared": last_shared, "lost": cursor } });
             let next = match self.read::<Page>("follow", &(&cursor,)).await {
-                Ok(Page { mut rows, next, last_shared, last_shared_at }) => {
-                    if let Some(last_shared) = last_shared {
+                Ok(Page { mut rows, next, shared }) => {
+                    if let Some(last_shared) = shared.last_shared {
                         self.post_until_taken(&restored(last_shared)).await;
                     }
-                    if !rows.is_empty() || last_shared.is_some() {
+                    if next.is_some() && is_inherited || !rows.is_empty() || shared.last_shared.is_some() {
                         let source = self.source().await?;
-                        let review = |kept| {
-                            Changeover::review(kept, source.as_ref(), cursor.is_some(), last_shared_at)
-                        };
-                        let changeover = keep_changeover(&path.with_added_extension("keys"), review)?;
+                        let past = Past { has_posted: is_used || cursor.is_some(), is_inherited, latest };
+                        let review = |kept| Changeover::review(kept, source.as_ref(), past, shared);
+                        let changeover = keep_changeover(&keys, review)?;
                         let known = give_keys(&mut rows, source.as_ref(), changeover, both_keys);
                         self.post_rows(&rows[..known]).await;
                         if let Some(row) = rows.get(known) {
                             bail!(
-                                "after a restore, row {} may have been posted under the key that version 0.6 gave it, or under \
-                                 today's; have the receiver also ignore a row whose `other_key` it has had, and add --both-keys",
+                                "after a restore or an upgrade, row {} may have been posted under the key that version 0.6 gave it, \
+                                 or under today's; have the receiver also ignore a row whose `other_key` it has had, and add --both-keys",
                                 row["number"]
                             );
                         }

@@ -161,18 +161,17 @@ async fn rows_of_0_6_keep_their_keys_through_an_upgrade_and_later_ones_name_thei
 
 #[tokio::test]
 async fn a_row_keeps_the_key_that_a_worker_of_0_6_gave_it_after_its_vats_upgrade() {
-    take_over_from_a_worker_of_0_6("example:ledger").await;
+    take_over_from_a_worker_of_0_6("example:ledger", "key").await;
 }
 
 #[tokio::test]
-#[should_panic = "a row has a second key"]
-async fn known_issue_a_row_that_a_worker_of_0_6_showed_after_an_upgrade_to_0_7_gets_a_second_key() {
+async fn a_row_that_a_worker_of_0_6_may_have_shown_after_an_upgrade_to_0_7_is_in_doubt() {
     let module = concat!(env!("CARGO_MANIFEST_DIR"), "/../../lab/comparison/0.7.0/ledger.wasm");
-    take_over_from_a_worker_of_0_6(module).await;
+    take_over_from_a_worker_of_0_6(module, "other_key").await;
 }
 
-/// That worker outlasts its vat's upgrade to `module`.
-async fn take_over_from_a_worker_of_0_6(module: &str) {
+/// That worker outlasts its vat's upgrade to `module`. The key that it gave must come in this field.
+async fn take_over_from_a_worker_of_0_6(module: &str, field: &str) {
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;
     let _kernel = shop.run(&at).await;
@@ -190,12 +189,20 @@ async fn take_over_from_a_worker_of_0_6(module: &str) {
     };
 
     let (mut command, receiver) = worker(&shop, &at, "ledger", "http").await;
+    if field == "other_key" {
+        let mut stopping = tokio::process::Command::from(command);
+        let stopped = tokio::time::timeout(PATIENCE, stopping.kill_on_drop(true).output()).await;
+        assert!(String::from_utf8(stopped.unwrap().unwrap().stderr).unwrap().contains("--both-keys"));
+        command = stopping.into_std();
+        command.arg("--both-keys");
+    }
     let first = start(&shop, &mut command);
     let told = Post::next(&receiver).await.answer(204, "").await;
-    assert_eq!(told["data"][0]["key"], key_of_0_6(2), "a row has a second key");
+    assert_eq!(told["data"][0][field], key_of_0_6(2), "a row has a second key");
     at.ok("call ledger open_accounts 3 1 1000").await;
     let later = Post::next(&receiver).await;
     assert_ne!(later.body["data"][0]["key"], key_of_0_6(3));
+    assert_eq!(later.body["data"][0]["other_key"], Value::Null);
     drop(first);
     let _second = start(&shop, &mut command);
     assert_eq!(Post::next(&receiver).await.body, later.body);
@@ -203,6 +210,15 @@ async fn take_over_from_a_worker_of_0_6(module: &str) {
 
 #[tokio::test]
 async fn a_worker_stops_at_a_notice_whose_key_a_restore_has_left_in_doubt() {
+    restore_a_bank_of_0_6(true).await;
+}
+
+#[tokio::test]
+async fn a_worker_stops_so_too_if_the_backup_of_0_6_had_no_notice() {
+    restore_a_bank_of_0_6(false).await;
+}
+
+async fn restore_a_bank_of_0_6(keeps_a_notice: bool) {
     let mut shop = Workshop::new();
     let at = shop.init("bank").await;
     let _kernel = shop.run(&at).await;
@@ -219,8 +235,10 @@ async fn a_worker_stops_at_a_notice_whose_key_a_restore_has_left_in_doubt() {
         let order = json!({ "id": id, "account": 1, "to": to, "amount": 1, "queue": queue });
         at.ok(format_args!("call bank pay '{order}'")).await;
     };
-    queue("kept").await;
-    Post::next(&receiver).await.answer(204, "").await;
+    if keeps_a_notice {
+        queue("kept").await;
+        Post::next(&receiver).await.answer(204, "").await;
+    }
     at.ok("backup bank.backup").await;
     queue("lost").await;
     let lost = Post::next(&receiver).await.answer(204, "").await["data"][0].take();

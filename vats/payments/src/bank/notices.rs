@@ -42,7 +42,7 @@ pub struct Notices {
     ends: Map<u64, u64>,
     last: u64,
     news: Bell,
-    /// Tells its histories from those of a vat whose place it has taken.
+    /// Tells its histories from those of a vat whose place it has taken. Version 0.6 left it at zero.
     #[serde(default, rename = "identity")]
     identity: u64,
     /// The time of the last row that version 0.6 wrote, or zero, once a later version has written one.
@@ -63,6 +63,9 @@ pub struct Source {
     pub left_0_6: Option<Time>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest: Option<Time>,
+    /// If the bank has run version 0.6: whether a restore may ever have taken back a notice.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub was_restored: Option<bool>,
 }
 
 #[methods]
@@ -95,8 +98,10 @@ impl Notices {
         let upgraded = Some(self.upgraded()).filter(|it| it.0 > 0);
         let left_0_6 = upgraded.filter(|_| self.has_skipped_0_7 || self.upgraded.is_none());
         let upgraded = left_0_6.map_or(upgraded, |_| Some(Time::NEVER));
-        let latest = left_0_6.map(|_| self.time_of(self.last).unwrap_or_else(now));
-        Source { address: vatkeep_sdk::address(), upgraded, left_0_6, latest }
+        let has_run_0_6 = self.identity == 0;
+        let latest = has_run_0_6.then(|| self.time_of(self.last).unwrap_or_else(now));
+        let was_restored = has_run_0_6.then(vatkeep_sdk::kernel_may_have_lost_state);
+        Source { address: vatkeep_sdk::address(), upgraded, left_0_6, latest, was_restored }
     }
 
     fn time_of(&self, number: u64) -> Option<Time> {
