@@ -16,6 +16,7 @@ use crate::{
     core::BEATS_PER_TICK,
     measures::{Delays, Losses, Times},
     message::{Body, Envelope, Lineage, Outlook, Past, Pledge, Report, Stamp, Standing, VERSION, Vitals},
+    rejoin::recency,
     service::Service,
 };
 
@@ -34,6 +35,11 @@ pub(crate) struct Link {
     pub report: Option<Report>,
     /// As it last reported, or said as the leader, in any session.
     pub committed_index: u64,
+    /// The most recent entry that it has reported as committed, since any other copy last restarted. An operator may have
+    /// had that one go on without it.
+    pub committed: (u64, u64),
+    /// The least recent end that its present session has reported of its log, or nothing once that has led.
+    pub came_back_with: Option<(u64, u64)>,
     /// The lineage of its entries if it has any, and [`Report::original`]. These three are as it last reported, in any
     /// session.
     pub holds: Option<Lineage>,
@@ -85,9 +91,15 @@ impl Link {
             return Verdict::Current;
         }
         (self.ours.met, self.ours.exchanges) = (self.ours.met + 1, 0);
-        self.theirs = envelope.stamp;
+        (self.theirs, self.came_back_with) = (envelope.stamp, None);
         (self.notice_taken, self.clocks_us, self.kept_pledge) = (0, None, self.parting.take());
         Verdict::NewSession
+    }
+
+    pub fn note_log(&mut self, report: &Report) {
+        let last = if report.vitals.leads { (0, 0) } else { recency(report.last) };
+        self.came_back_with = Some(self.came_back_with.map_or(last, |before| before.min(last)));
+        self.committed = self.committed.max(recency(report.committed));
     }
 
     /// Whether the other copy has had a stamp that this session has yet to give.

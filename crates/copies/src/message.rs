@@ -216,6 +216,8 @@ pub(crate) struct Past {
     pub pairing: Pairing,
     /// A voter that the sender would have voted out. See [`crate::Config::absent_ticks`].
     pub absent: Option<u64>,
+    /// There is a voter that it does not hear.
+    pub misses_a_voter: bool,
 }
 
 /// The longest that the sender has lately seen end well: of a leader that was replaced for it, and its own as a follower.
@@ -233,10 +235,22 @@ pub(crate) struct Extras {
 }
 
 impl Report {
-    /// It has finished rejoining, and no trouble puts what it has stored in doubt.
+    pub fn has_joined(&self) -> bool {
+        self.extras.map_or(self.joined, |it| it.has_joined)
+    }
+
+    /// No trouble puts what it has stored in doubt.
+    pub fn is_disk_usable(&self) -> bool {
+        self.vitals.trouble.is_none_or(|trouble| trouble == Trouble::Full || !trouble.is_of_disk())
+    }
+
     pub fn is_intact(&self) -> bool {
-        let is_harmless = |trouble: Trouble| trouble == Trouble::Full || !trouble.is_of_disk();
-        self.extras.map_or(self.joined, |it| it.has_joined && self.vitals.trouble.is_none_or(is_harmless))
+        self.has_joined() && self.is_disk_usable()
+    }
+
+    /// See [`Outlook::hears_nothing`].
+    pub fn hears_nothing(&self) -> bool {
+        self.outlook.is_some_and(|it| it.hears_nothing)
     }
 }
 

@@ -5,6 +5,7 @@
 //! so that a slow disk causes no election.
 
 mod choosing;
+mod deferring;
 mod electing;
 mod fetching;
 mod flow;
@@ -93,6 +94,8 @@ pub(crate) struct Running {
     rejoin: Rejoin,
     /// That of any pledge that a keeper has offered, even if this store does not bear it out.
     pledged_term: u64,
+    /// What was known to be committed when a leader was first heard again. See `deferring`.
+    asked_of_leader: Option<(u64, u64)>,
     watch: electing::Watch,
     jitter: Jitter,
     forbearance: forbearing::Forbearance,
@@ -191,6 +194,7 @@ impl Running {
             links: BTreeMap::new(),
             rejoin: Rejoin::new(context.config.trusted),
             pledged_term: 0,
+            asked_of_leader: None,
             watch: Default::default(),
             jitter: Jitter::default(),
             forbearance: Default::default(),

@@ -258,11 +258,15 @@ impl Running {
             }
         } else if self.node.raft.leader_id == INVALID_ID && context.beat >= self.watch.deaf_until_beat {
             // Or followers whose messages were only held up would elect each other before the next heartbeat.
-            self.imagine_heartbeat(from);
+            self.imagine_heartbeat(context, from);
         }
     }
 
-    fn imagine_heartbeat(&mut self, from: u64) {
+    fn imagine_heartbeat(&mut self, context: &Context, from: u64) {
+        // A real one says where the leader's log ends.
+        if self.node.raft.leader_id != from && self.is_known_to_lag(context) {
+            return;
+        }
         let (msg_type, to, term) = (MessageType::MsgHeartbeat, self.node.raft.id, self.node.raft.term);
         // The only error is a message from a copy that is no longer a member.
         let _ = self.node.step(Message { msg_type, from, to, term, ..Default::default() });
@@ -276,7 +280,7 @@ impl Running {
         let is_due = context.tick >= self.watch.answered_at_tick + HEARTBEAT_TICKS as u64;
         if self.is_leader(from, term) && self.hear_from_leader(context, from, term) && is_due {
             self.watch.answered_at_tick = context.tick;
-            self.imagine_heartbeat(from);
+            self.imagine_heartbeat(context, from);
         }
     }
 

@@ -60,6 +60,11 @@ impl Freshness {
         (end.term == record.term).then_some(us)
     }
 
+    /// For entries that no leader has brought. One that has gone back may have reported a log that ends short of them.
+    pub fn forget_marks(&mut self) {
+        self.marks.clear();
+    }
+
     fn mark(&mut self, end: Position, us: u64) {
         let is_full = self.marks.len() >= MOST_MARKS;
         match self.marks.back_mut() {

@@ -35,6 +35,8 @@ impl Running {
         if verdict == Verdict::NewSession || matches!(envelope.body, Body::Knock) {
             if verdict == Verdict::NewSession {
                 self.forget_progress(from);
+                let others = self.links.iter_mut().filter(|(copy, _)| **copy != from);
+                others.for_each(|(_, link)| link.committed = (0, 0));
                 self.suspect(context, from);
             }
             self.report_to(context, from);
@@ -117,10 +119,12 @@ impl Running {
             self.links.entry(from).and_modify(|link| link.committed_index = message.commit);
         }
         let is_append = message.msg_type == MessageType::MsgAppend;
+        let defers = self.defers(context, &message, proof);
         if !is_append && !self.screen(context, &mut message, proof) {
             return;
         }
         let allowed = match message.msg_type {
+            _ if defers => false,
             // Saving a new term would hang the whole copy, which could then not even say what is wrong.
             _ if self.disk_has_hung() && message.term > self.node.raft.term => {
                 if !matches!(message.msg_type, MessageType::MsgRequestPreVote) {
@@ -178,6 +182,7 @@ impl Running {
         }
         if lineage == self.lineage {
             self.date_by(context, &report);
+            self.screen_report(&report);
             self.lend(context, from, &report)?;
         }
         if self.lineage.is_none_or(|ours| lineage == Some(ours)) {
@@ -188,10 +193,26 @@ impl Running {
             self.report_to(context, from);
         }
         self.hear_vitals(context, from, report.term, &report.vitals);
+        let doubted = self.doubts_history(context);
         let link = self.links.get_mut(&from).expect("it was just admitted");
+        if holds.is_some() && holds == self.lineage {
+            link.note_log(&report);
+        }
         (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
         (link.committed_index, link.report) = (report.committed.index, Some(report));
         context.has_stayed_up |= link.has_stayed_up() && self.rejoin.phase == Phase::Joined;
+        // It lends more at each report, and reports at each tick until it has joined.
+        let is_rejoining = link.report.as_ref().is_some_and(|report| !report.has_joined());
+        if doubted && !self.doubts_history(context) {
+            // Or the next leader would start as on a backup, by this copy's last word.
+            self.report_to_all(context);
+        } else if is_rejoining
+            && self.has_joined()
+            && self.is_leaderless()
+            && self.awaited_holder(context) == Some(from)
+        {
+            self.report_to(context, from);
+        }
         self.tell_of_space(context);
         self.review_lineage(context)?;
         self.try_to_finish_listening(context)

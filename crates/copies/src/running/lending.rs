@@ -3,6 +3,9 @@
 //! Around a change of the voters, a learner can have helped to confirm entries that the other follower lacks. If the
 //! leader's disk is then lost, the only log that may be elected would be one that cannot stand.
 //!
+//! One of three that has restarted cannot stand until it has heard from both others, and they [wait](super::deferring) for
+//! what it has.
+//!
 //! The borrower acknowledges nothing. Its log grows into one that some leader had, and gives up entries only as it would
 //! for a late message of that leader's. It also learns what is committed, so that it never stands by members that are
 //! two changes old.
@@ -19,7 +22,7 @@ use crate::{
 };
 
 impl Running {
-    fn is_leaderless(&self) -> bool {
+    pub(super) fn is_leaderless(&self) -> bool {
         self.rejoin.phase != Phase::Listening && self.node.raft.leader_id == raft::INVALID_ID
     }
 
@@ -27,7 +30,10 @@ impl Running {
     pub(super) fn lend(&mut self, context: &mut Context, to: u64, report: &Report) -> Result<()> {
         let (raft, log, theirs) = (&self.node.raft, &self.node.raft.raft_log, report.last);
         let may_stand = report.vitals.voters.contains(&to) && !report.vitals.leads;
-        if !self.is_leaderless() || raft.promotable() || !may_stand || self.disk_has_hung() {
+        let is_awaited =
+            !self.has_joined() && self.has_three_voters() && !self.history.is_being_voted_out(to);
+        let is_lender = is_awaited || (!raft.promotable() && self.rejoin.phase != Phase::Listening);
+        if raft.leader_id != raft::INVALID_ID || !is_lender || !may_stand || self.disk_has_hung() {
             return Ok(());
         }
         let (last, committed) = (self.position(log.persisted), log.committed);
@@ -56,6 +62,7 @@ impl Running {
         let can_store = !context.awaits_room() && !self.disk_has_hung();
         if self.is_leaderless() && fits && is_at_rest && can_store {
             let entries = Vec::from_iter(loan.entries.into_iter().map(to_raft));
+            self.freshness.forget_marks();
             self.node.adopt_entries(loan.term, &entries, loan.committed);
         }
     }

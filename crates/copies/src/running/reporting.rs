@@ -91,6 +91,7 @@ impl Running {
                 stalls: self.forbearance.seen(),
                 pairing: self.history.pairing(),
                 absent: self.absent_voter(context),
+                misses_a_voter: self.misses_a_voter(context),
             }),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
@@ -254,6 +255,11 @@ impl Running {
             format!(
                 "a leader went back in time, and the copies that answer cannot tell which of its records were \
                  confirmed. Bring back any that is away, or {LAST_RESORT}"
+            )
+        } else if let Some(copy) = self.awaited_holder(context).filter(|_| self.is_leaderless()) {
+            format!(
+                "copy {copy} has restarted with records that this one lacks, and the election waits for those. If this \
+                 lasts, let that copy reach both others, or stop it"
             )
         } else if self.leads() && self.awaits_second_disk(context) {
             "the kernel serves once the other copies have been filled from this one. If only one can be had, list \

@@ -9,6 +9,7 @@ use crate::{
     core::Context,
     forks::{self, Likeness, Proof, Vote},
     internals::Internals,
+    message::Report,
     raft_log::from_raft,
 };
 
@@ -43,11 +44,11 @@ impl Running {
         })
     }
 
-    fn likeness(&self, proof: &Proof, index: u64, digest: Option<u64>) -> Likeness {
+    fn likeness(&self, since: u64, index: u64, digest: Option<u64>) -> Likeness {
         match self.store().digest_at(index).zip(digest) {
             Some((ours, theirs)) if ours == theirs => Likeness::Same,
             _ if index > self.store().last().index => Likeness::Absent,
-            _ if index < proof.since => Likeness::Same,
+            _ if index < since => Likeness::Same,
             Some(_) => Likeness::Differs,
             None => Likeness::Unknown,
         }
@@ -63,8 +64,8 @@ impl Running {
         use MessageType::*;
         let Some(proof) = proof else { return self.screen_unproven(message) };
         let (term, last) = (self.node.raft.term, self.store().last());
-        let at_index = self.likeness(&proof, proof.index, proof.digest);
-        let at_last = self.likeness(&proof, proof.last.index, proof.last_digest);
+        let at_index = self.likeness(proof.since, proof.index, proof.digest);
+        let at_last = self.likeness(proof.since, proof.last.index, proof.last_digest);
         let is_rival = proof.last.term == last.term && at_last == Likeness::Differs;
         if is_rival || proof.is_forked {
             self.rejoin.forked_term = self.rejoin.forked_term.max(Some(proof.last.term));
@@ -94,6 +95,23 @@ impl Running {
                 !is_vote || message.reject || self.screen_vote(message, &proof, at_last)
             }
         }
+    }
+
+    /// A copy that has restarted takes no part in Raft at first, so only its reports can tell a leader what it has lost.
+    pub(super) fn screen_report(&mut self, report: &Report) {
+        let (term, digest) = (self.node.raft.term, report.past.and_then(|past| past.digest));
+        let since = self.history.guarded_since().unwrap_or(u64::MAX);
+        let likeness = self.likeness(since, report.last.index, digest);
+        if self.has_three_voters()
+            && likeness == Likeness::Differs
+            && report.last.term == self.store().last().term
+        {
+            self.rejoin.forked_term = self.rejoin.forked_term.max(Some(report.last.term));
+        }
+        if self.leads() && report.last.term > term {
+            self.node.step_down();
+        }
+        self.has_gone_back |= self.leads() && report.last.term == term && likeness.is_lacking();
     }
 
     fn screen_unproven(&mut self, message: &Message) -> bool {

@@ -122,22 +122,85 @@ fn a_copy_that_lags_but_was_in_touch_tells_a_resumed_one_before_the_two_can_serv
     });
 }
 
-/// No copy is away for long enough to be voted out, and all three answer at the end.
-#[test]
-#[should_panic(expected = "a stale or forgetful leader answered")]
-fn known_issue_a_resumed_copy_helps_to_lose_a_record_if_the_one_that_holds_it_has_only_restarted() {
+/// One copy is cut off, and the other two confirm more. One of those is resumed, and then the other restarts.
+/// Returns it, the resumed one, and the one that is still cut off.
+fn resumed_beside_a_restart(seed: u64, is_leader: bool) -> (World, [u64; 3]) {
     let make = || {
-        let mut world = World::with_seed(0);
+        let mut world = World::with_seed(seed);
+        // A holder that has only a checkpoint to give must be elected first.
+        world.machines.values_mut().for_each(|machine| machine.checkpoints_hang = seed % 16 < 8);
+        world.is_busy = seed % 4 > 1;
         world.isolate(world.followers()[0]);
         world.run_ms(1000);
         world
     };
     let mut world = make();
-    let (leader, [_, resumed]) = (world.leader(), world.followers());
+    let (leader, [lagging, other]) = (world.leader(), world.followers());
+    let (resumed, holder) = if is_leader { (leader, other) } else { (other, leader) };
+    world.run_ms(20 + seed % 3 * 200);
+    world.confirm_more();
+    world.power_off(holder);
     world.run_ms(20);
     world.resume(resumed, make());
-    world.power_off(leader);
-    world.start(leader);
-    world.run_ms(1000);
-    world.heal();
+    world.start(holder);
+    world.machines.values_mut().for_each(|machine| machine.checkpoints_hang = false);
+    (world, [holder, resumed, lagging])
+}
+
+#[test]
+fn a_resumed_copy_loses_no_record_if_the_one_that_holds_it_has_only_restarted() {
+    each_seed(40, |seed| {
+        let (mut world, _) = resumed_beside_a_restart(seed, seed % 2 == 1);
+        world.run_ms([20, 1000][seed as usize / 4 % 2]);
+        world.heal();
+    });
+}
+
+#[test]
+fn a_resumed_leaders_longer_branch_does_not_win_by_the_vote_of_a_copy_that_has_neither() {
+    each_seed(20, |seed| {
+        let (mut world, [holder, resumed, _]) = resumed_beside_a_restart(seed * 6, true);
+        world.is_busy = true;
+        world.isolate(resumed);
+        world.run_ms(200);
+        world.cuts.retain(|cut| ![(holder, resumed), (resumed, holder)].contains(cut));
+        world.run_ms(100);
+        world.heal();
+    });
+}
+
+#[test]
+fn a_restarted_copy_that_reaches_only_one_other_lends_it_what_a_resumed_one_has_forgotten() {
+    each_seed(48, |seed| {
+        let (mut world, [holder, resumed, lagging]) = resumed_beside_a_restart(seed, seed % 2 == 1);
+        let unreached = if seed % 8 < 4 { lagging } else { resumed };
+        let between = |one, other| [(one, other), (other, one)];
+        world.cuts = [between(holder, unreached), between(resumed, lagging)].concat();
+        world.run_ms(100);
+        world.cuts = between(holder, unreached).into();
+        world.run_ms(3000);
+        if seed % 2 == 0 && seed % 16 < 8 {
+            world.confirm_more();
+        }
+        world.heal();
+    });
+}
+
+#[test]
+fn a_copy_that_has_heard_what_was_committed_elects_no_resumed_one_that_lacks_it() {
+    each_seed(10, |seed| {
+        let make = || after_2_s(3, seed);
+        let mut world = make();
+        let (leader, [resumed, lagging]) = (world.leader(), world.followers());
+        world.cuts = vec![(resumed, lagging), (lagging, resumed), (lagging, leader)];
+        world.machine(lagging).disk.set_full(true);
+        world.run_ms(1500);
+        world.power_off(leader);
+        world.run_ms(20);
+        world.resume(resumed, make());
+        world.machine(lagging).disk.set_full(false);
+        world.cuts.clear();
+        world.assert_nothing_is_confirmed_for_ms(5000);
+        world.heal();
+    });
 }
