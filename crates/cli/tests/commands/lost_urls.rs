@@ -63,7 +63,7 @@ async fn the_holder_of_a_lost_url_is_told_of_the_restore_and_what_to_do() {
 #[tokio::test]
 async fn a_repeat_under_a_lost_key_runs_only_if_nothing_tells_its_age() {
     let mut shop = Workshop::new();
-    let (network, at, _) = create(&mut shop).await;
+    let (network, at) = create(&mut shop).await;
     let root = at.ok("vat url ledger").await;
     at.ok("backup saved").await;
     let dated = vatkeep_client::new_key();
