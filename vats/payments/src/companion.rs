@@ -64,6 +64,9 @@ pub(crate) struct Place {
     /// How many traps have come close together, and when work begins again after the last.
     #[serde(default, rename = "traps")]
     traps: Option<(u32, Moment)>,
+    /// Its party's. A reader's deed names one, which ends if a recovery skips the log that has the revocations.
+    #[serde(default, rename = "eras")]
+    eras: Vec<u64>,
 }
 
 #[record]
@@ -73,6 +76,16 @@ struct Notes {
     /// The party has recovered all that it lost.
     whole: bool,
     pruned: u64,
+    #[serde(default)]
+    eras: Vec<u64>,
+}
+
+/// What the kernel keeps of a reader whose URL is pinned.
+#[record]
+#[derive(Clone)]
+pub struct Deed {
+    reader: u64,
+    era: Option<u64>,
 }
 
 #[record]
@@ -102,6 +115,7 @@ impl Place {
             is_stale,
             round: 0,
             traps: None,
+            eras: Vec::new(),
         }
     }
 
@@ -193,6 +207,7 @@ fn take<C: Companion>(
     let may_answer = it.is_ready() || !notes.whole;
     let place = it.place_mut();
     place.informed_in = incarnation();
+    place.eras.clone_from(&notes.eras);
     if notes.pruned > place.last {
         (place.cursor, place.last) = (None, notes.pruned);
         it.lack_rows(notes.pruned);
@@ -274,6 +289,32 @@ pub(crate) async fn note<C: Companion>(this: Ref<C>, note: &C::Note) -> Result<(
 pub(crate) fn write(party: Ref, id: u64, note: &impl Serialize) -> Promise<()> {
     let note = Bytes::from(postcard::to_stdvec(note).expect("every list has its length"));
     party.call("note", (id, note))
+}
+
+/// `make` gets the new reader's ID.
+pub(crate) fn give<T: Object>(place: &Place, make: impl FnOnce(u64) -> T) -> Ref<T> {
+    let deed = Deed { reader: random(), era: place.eras.last().copied() };
+    Ref::with_deed(make(deed.reader), &deed)
+}
+
+/// Answers the kernel's `revive`. `None`, after a pause, while the party has yet to recover.
+pub(crate) async fn revive<C: Companion, T: Object>(
+    this: Ref<C>,
+    deed: &Deed,
+    make: impl FnOnce(u64) -> T,
+) -> Option<Result<Option<Ref<T>>>> {
+    if await_reading(this).await.is_err() {
+        sleep(RETRY).await;
+        return None;
+    }
+    if this.read(|it| it.has_revoked(deed.reader)) {
+        return Some(Ok(None));
+    }
+    if !this.read(|it| deed.era.is_some_and(|era| it.place().eras.contains(&era))) {
+        let why = "the vat cannot tell whether this was revoked, since it lacks the log of that time";
+        return Some(Err(why.into()));
+    }
+    Some(Ok(Some(Ref::with_deed(make(deed.reader), deed))))
 }
 
 /// Serves a reader with its vat's root, unless it is revoked meanwhile, or was in a history that was lost.

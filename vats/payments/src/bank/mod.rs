@@ -42,7 +42,7 @@ pub use waits::Evidence;
 
 use crate::{
     MAX_ID_BYTES, PATIENCE, Page, SLICE_ROWS, answer, check_address, check_text,
-    companion::{self, Companion, Place, Reading, be_informed, catch_up},
+    companion::{self, Companion, Deed, Place, Reading, be_informed, catch_up},
     hub::{self, Netted, Switch, SwitchCalls, Window},
     is_lasting,
     messages::{Checked, Demand, Mode, Outcome, RequestState, Side},
@@ -335,11 +335,13 @@ impl Vat for Bank {
             newcomers: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
+        Ref::new(Counter { bank: this }).revives();
         this.wake_at_group_end();
         Ok(this)
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        Ref::new(Counter { bank: this }).revives();
         this.update(|bank| (bank.reviving, bank.spelt) = (Some((None, None)), Some(String::new())));
         this.read(|bank| bank.history).update(History::note_upgrade);
         this.read(|bank| bank.is_ready().then(|| bank.place.party.call::<()>("resume_offers", ())));
@@ -568,7 +570,7 @@ impl Bank {
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<BankReader> {
-        Ref::new(BankReader { of: (this, random()) })
+        companion::give(&self.place, |id| BankReader { of: (this, id) })
     }
 
     /// Revokes a reader.
@@ -674,6 +676,20 @@ async fn called_by_hub(counter: Ref<Counter>) -> Result<Ref<Bank>> {
 
 #[methods]
 impl Counter {
+    /// For the kernel.
+    pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref<BankReader>>> {
+        vatkeep_sdk::check_is_kernel()?;
+        tail!(Self::give_again(this, deed))
+    }
+
+    async fn give_again(this: Ref<Self>, deed: Deed) -> Result<Option<Ref<BankReader>>> {
+        let bank = this.read(|it| it.bank);
+        match companion::revive(bank, &deed, |id| BankReader { of: (bank, id) }).await {
+            Some(answer) => answer,
+            None => tail!(Self::give_again(this, deed)),
+        }
+    }
+
     pub async fn find(this: Ref<Self>, alias: String, name: Option<String>) -> Result<(u64, Checked)> {
         called_by_hub(this).await?.read(|bank| bank.holder(&alias)?.check(name.as_deref()))
     }

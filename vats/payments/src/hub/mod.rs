@@ -14,7 +14,7 @@ use crate::{
     PATIENCE, Page, answer,
     bank::{self, Counter, CounterCalls, IdState},
     check_address, check_text,
-    companion::{self, Companion, Place, Reading, admit, be_informed, catch_up},
+    companion::{self, Companion, Deed, Place, Reading, admit, be_informed, catch_up},
     messages::{Checked, Demand, Relayed, RequestState, Side, Status, Transfer, Unended},
     ms_since, refusal,
 };
@@ -123,11 +123,13 @@ impl Vat for Hub {
             pause: None,
         });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
+        Ref::new(Switch { hub: this }).revives();
         this.wake_at_group_end();
         Ok(this)
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        Ref::new(Switch { hub: this }).revives();
         this.wake_at_group_end();
         args.finish()
     }
@@ -201,7 +203,7 @@ impl Hub {
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<HubReader> {
-        Ref::new(HubReader { of: (this, random()) })
+        companion::give(&self.place, |id| HubReader { of: (this, id) })
     }
 
     /// Revokes a reader.
@@ -320,6 +322,20 @@ fn counter(hub: Ref<Hub>, name: &str) -> Result<Ref<Counter>> {
 
 #[methods]
 impl Switch {
+    /// For the kernel.
+    pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref<HubReader>>> {
+        vatkeep_sdk::check_is_kernel()?;
+        tail!(Self::give_again(this, deed))
+    }
+
+    async fn give_again(this: Ref<Self>, deed: Deed) -> Result<Option<Ref<HubReader>>> {
+        let hub = this.read(|it| it.hub);
+        match companion::revive(hub, &deed, |id| HubReader { of: (hub, id) }).await {
+            Some(answer) => answer,
+            None => tail!(Self::give_again(this, deed)),
+        }
+    }
+
     pub async fn transfer(this: Ref<Self>, transfer: Transfer) -> Result<Status> {
         let (hub, bank) = called(this).await?;
         transfers::make(hub, &bank, &transfer).await

@@ -73,7 +73,7 @@ use crate::{
     Accounts, Cursor, Decision, Drift, Hold, Mandate, PATIENCE, Page, Pruned, Side, check_note,
     id::{Id, IdKey},
     is_default,
-    party::{self, Notes, Party, Recovery, Role, recorded},
+    party::{self, Kind, Notes, Party, Rank, Recovery, Role, recorded},
     retention::Retention,
 };
 
@@ -364,11 +364,11 @@ impl Escrow {
     }
 
     pub fn desk(&self, this: Ref<Self>) -> Ref<Desk> {
-        party::give(self, Desk { escrow: this })
+        party::give(self, Desk { escrow: this }, Kind::Desk)
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<EscrowReader> {
-        party::give(self, EscrowReader { escrow: this })
+        party::give(self, EscrowReader { escrow: this }, Kind::EscrowReader)
     }
 
     /// Keeps a ledger's mandate under a name, and returns the teller that may do all that it allows. Connecting a
@@ -406,8 +406,8 @@ impl Escrow {
     pub async fn pay_by_name(this: Ref<Self>, allowed: bool) -> Result<()> {
         this.read(Self::check_has_log)?;
         this.update(|escrow| {
-            for teller in escrow.payees.allow(allowed) {
-                escrow.end_teller(this, teller);
+            if std::mem::replace(&mut escrow.payees.are_allowed, allowed) && !allowed {
+                escrow.end_payees(this);
             }
             escrow.log(&Act::PayByName(allowed));
         });
@@ -453,6 +453,7 @@ impl Escrow {
             more,
             whole: self.party().read(Party::is_whole),
             pruned: self.outcomes.feed.pruned(),
+            eras: party::eras(self),
         })
     }
 
@@ -530,13 +531,12 @@ impl Escrow {
 
     /// A new teller for one client, which may debit only these accounts.
     pub fn teller(&mut self, this: Ref<Self>, ledger: String, debit: Accounts) -> Result<Ref<Teller>> {
-        self.new_teller(this, ledger, debit)
+        self.new_teller(this, ledger, debit, Rank::Plain)
     }
 
     /// For a hub: a new teller that may debit every account but those that are split off, now or later.
     pub fn home_teller(&mut self, this: Ref<Self>, ledger: String) -> Result<Ref<Teller>> {
-        self.new_teller(this, ledger, Accounts::all())
-            .inspect(|teller| self.home_tellers.insert(&teller.fingerprint(), &()))
+        self.new_teller(this, ledger, Accounts::all(), Rank::Home)
     }
 
     /// For a hub: the ranges that were last given to `split`.

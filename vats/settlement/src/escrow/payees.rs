@@ -5,13 +5,13 @@
 use vatkeep_sdk::{granted, member, prelude::*};
 
 use super::{
-    Desk, Escrow, Teller,
+    Act, Desk, Escrow, Teller,
     connections::{self, Asker},
 };
 use crate::{
     Accounts, Cause, PATIENCE, check_name,
     ledger::{Door, DoorCalls},
-    party::{Party, Role},
+    party::{self, Party, Rank, Role},
     wire,
 };
 
@@ -38,6 +38,9 @@ pub(super) struct Payees {
     of_desks: Map<String, Ref<Teller>>,
     #[map(name = "own_payees")]
     of_root: Map<String, Ref<Teller>>,
+    /// The gift IDs of what desks have given, in any history, since paying by name last stopped.
+    #[map(name = "payee_gifts")]
+    pub gifts: Map<u64, ()>,
 }
 
 impl Payees {
@@ -47,12 +50,6 @@ impl Payees {
 
     pub fn is_off(&self) -> bool {
         !self.are_allowed
-    }
-
-    /// Returns the tellers that are to be revoked for that.
-    pub fn allow(&mut self, are_allowed: bool) -> Vec<Ref<Teller>> {
-        let has_stopped = std::mem::replace(&mut self.are_allowed, are_allowed) && !are_allowed;
-        if has_stopped { self.of_desks.iter().map(|(_, teller)| teller).collect() } else { Vec::new() }
     }
 }
 
@@ -90,7 +87,12 @@ pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>
     this.update(|escrow| {
         let known = escrow.payees.given_by(desk).get(name).filter(|teller| escrow.is_live(*teller));
         known.map(Ok).unwrap_or_else(|| {
-            let teller = escrow.new_teller(this, name.to_owned(), Accounts(Vec::new()))?;
+            let rank = if desk.is_some() { Rank::Payee } else { Rank::Plain };
+            let teller = escrow.new_teller(this, name.to_owned(), Accounts(Vec::new()), rank)?;
+            if desk.is_some() {
+                escrow.payees.gifts.insert(&party::id_of(teller), &());
+                escrow.log(&Act::Payee(party::id_of(teller)));
+            }
             escrow.payees.given_by(desk).insert(name, &teller);
             Ok(teller)
         })
@@ -98,6 +100,19 @@ pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>
 }
 
 impl Escrow {
+    /// Revokes the tellers that desks gave.
+    pub(super) fn end_payees(&mut self, this: Ref<Self>) {
+        for (_, teller) in Vec::from_iter(self.payees.of_desks.iter()) {
+            self.end_teller(this, teller);
+        }
+        for (id, ()) in Vec::from_iter(self.payees.gifts.iter()) {
+            self.payees.gifts.remove(&id);
+            if self.party().read(|party| party.revocations_of(id)) == 0 {
+                party::revoke_id(self, id);
+            }
+        }
+    }
+
     pub(super) fn check_has_log(&self) -> Result<()> {
         let refusal = || Cause::LedgerUnavailable.refusal("the escrow has yet to recover");
         self.party().read(Party::has_log).then_some(()).ok_or_else(refusal)

@@ -3,14 +3,14 @@
 //! The escrow keeps each ledger's mandate, and sends reserves only there. A client holds a [`Teller`], which has no
 //! methods, so it can neither reserve by itself nor bring a ledger of its own making into a settlement.
 
-use vatkeep_sdk::{granted, prelude::*};
+use vatkeep_sdk::{Object, granted, prelude::*};
 
-use super::{Escrow, Leg, Outcome};
+use super::{Desk, Escrow, EscrowReader, Leg, Outcome};
 use crate::{
     Accounts, Cause, PATIENCE, Side,
     id::Id,
     ledger::{IdState, LedgerAgent, LedgerAgentCalls},
-    party::{self, Role},
+    party::{self, Deed, Kind, Rank, Role},
 };
 
 pub(super) const UNCONFIRMED: &str = "the escrow was restored, and has yet to hear how this settlement ended";
@@ -49,10 +49,11 @@ impl Escrow {
         this: Ref<Self>,
         ledger: String,
         debit: Accounts,
+        rank: Rank,
     ) -> Result<Ref<Teller>> {
         debit.check()?;
         self.connections.get(&ledger)?;
-        Ok(self.make_teller(this, ledger, Some(debit)))
+        Ok(self.make_teller(this, ledger, Some(debit), rank))
     }
 
     pub(super) fn make_teller(
@@ -60,25 +61,54 @@ impl Escrow {
         escrow: Ref<Self>,
         ledger: String,
         debit: Option<Accounts>,
+        rank: Rank,
     ) -> Ref<Teller> {
-        party::give(self, Teller { escrow, ledger, debit })
+        let deed = party::new_deed(self, Kind::Teller { ledger: ledger.clone(), debit: debit.clone(), rank });
+        self.teller_by(&deed, Teller { escrow, ledger, debit }, rank)
+    }
+
+    fn teller_by(&mut self, deed: &Deed, teller: Teller, rank: Rank) -> Ref<Teller> {
+        let teller = Ref::with_deed(teller, deed);
+        if rank == Rank::Home {
+            self.home_tellers.insert(&teller.fingerprint(), &());
+        }
+        teller
+    }
+
+    /// Makes another object for a gift that is not revoked.
+    pub(super) fn give_again(&mut self, escrow: Ref<Self>, deed: &Deed) -> Result<Ref> {
+        self.recovery.note_twin();
+        Ok(match deed.kind.clone() {
+            Kind::Desk => Ref::with_deed(Desk { escrow }, deed).cast(),
+            Kind::EscrowReader => Ref::with_deed(EscrowReader { escrow }, deed).cast(),
+            Kind::LedgerReader => bail!("that is no deed of an escrow's"),
+            Kind::Teller { ledger, debit, rank } => {
+                ensure!(
+                    rank != Rank::Payee || self.payees.gifts.contains(&deed.id),
+                    "the escrow cannot tell whether paying by name has stopped since a desk gave this"
+                );
+                let is_full = debit.is_none();
+                let teller = self.teller_by(deed, Teller { escrow, ledger: ledger.clone(), debit }, rank);
+                if is_full { self.adopt_teller(&ledger, teller) } else { teller }.cast()
+            }
+        })
     }
 
     pub(super) fn is_live(&self, teller: Ref<Teller>) -> bool {
         teller.is_own()
-            && !(self.recovery.has_revoked() && self.party().read(|party| party.has_revoked(teller.cast())))
+            && !(self.recovery.has_revoked() && self.party().read(|party| party.has_revoked(teller)))
     }
 
     /// For a desk or a reader, which a restore may have brought back.
-    pub(super) fn check_gift<T>(&self, given: Ref<T>) -> Result<()> {
+    pub(super) fn check_gift<T: Object>(&self, given: Ref<T>) -> Result<()> {
         if self.recovery.is_open() && !self.recovery.has_revoked() {
             return Ok(());
         }
-        self.party().read(|party| party.check_gift(given.cast()))
+        self.party().read(|party| party.check_gift(given))
     }
 
     /// Looks up an ID for a desk or a reader.
-    pub(super) fn find_for<T, R>(
+    pub(super) fn find_for<T: Object, R>(
         &self,
         given: Ref<T>,
         find: impl FnOnce() -> Option<R>,
@@ -93,7 +123,7 @@ impl Escrow {
     }
 
     /// As `find_for`, for a settlement.
-    pub(super) fn settlement_for<T, R>(
+    pub(super) fn settlement_for<T: Object, R>(
         &self,
         given: Ref<T>,
         (id, payer): (&str, Option<&Side>),

@@ -374,7 +374,7 @@ impl Ledger {
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<LedgerReader> {
-        party::give(self, LedgerReader { ledger: this })
+        party::give(self, LedgerReader { ledger: this }, party::Kind::LedgerReader)
     }
 
     /// Gives a counterparty a mandate, or changes the terms of the one that it has. Its position stays.
@@ -503,7 +503,7 @@ impl Ledger {
     /// For the vat at `address`, which has the rows up to `read`. `prune` spares the later ones from now on.
     pub fn notes(&self, address: String, first: u64, read: u64) -> Result<Notes> {
         let (notes, more) = self.party().update(|party| party.serve_companion(&address, first, read))?;
-        Ok(Notes { notes, more, whole: self.is_open(), pruned: self.feed.pruned() })
+        Ok(Notes { notes, more, whole: self.is_open(), pruned: self.feed.pruned(), eras: party::eras(self) })
     }
 
     /// For that vat. It outlasts the ID's line.

@@ -198,7 +198,7 @@ impl LedgerReader {
             if !ledger.is_sure() {
                 return Ok(None);
             }
-            ledger.party().read(|party| party.check_gift(this.cast()))?;
+            ledger.party().read(|party| party.check_gift(this))?;
             let start = ledger.feed.start(&ledger.statement, after.as_ref())?;
             Ok(ledger.feed.news(start))
         };
@@ -242,7 +242,7 @@ impl LedgerReader {
         look: impl Fn(&Ledger) -> Result<R> + Sync,
     ) -> Result<R> {
         self.ledger.read(|ledger| {
-            ledger.party().read(|party| party.check_gift(this.cast()))?;
+            ledger.party().read(|party| party.check_gift(this))?;
             look(ledger)
         })
     }

@@ -81,10 +81,13 @@ pub(crate) async fn enrol<R: Role>(this: Ref<R>, directory: &str, key: Option<&s
     check_address(directory)?;
     let is_sure = this.update(|role| -> Result<bool> {
         notice(role);
-        let is_unused =
-            role.ties(None).is_empty() && role.party().read(|party| party.counts.acts) <= role.opening_acts();
+        let acts = role.party().read(|party| party.counts.acts.saturating_sub(party.eras.len() as u64));
+        let is_unused = role.ties(None).is_empty() && acts <= role.opening_acts();
         if role.party().update(|party| party.enrol(directory, key, is_unused))? {
             role.inherit();
+        }
+        if role.is_sure() {
+            super::era(role);
         }
         role.review();
         role.wake();
@@ -96,6 +99,9 @@ pub(crate) async fn enrol<R: Role>(this: Ref<R>, directory: &str, key: Option<&s
 /// The operator's word that the party is to go on with the acts that it has. `is_gone` also forgets the directory.
 pub(crate) fn trust_operator<R: Role>(role: &mut R, is_gone: bool) {
     notice(role);
+    if role.party().read(|party| !(party.is_sure() || party.is_listening() && party.is_vouched_for)) {
+        super::gifts::end_eras(role);
+    }
     role.party().update(|party| {
         if is_gone {
             party.directory = None;
@@ -218,6 +224,7 @@ impl Party {
             self.set_recovery_key(key)?;
             self.counts = Counts { late_acts: self.counts.late_acts, ..Counts::default() };
             self.claim = Claim::default();
+            self.eras.clear();
         }
         if is_heir || !is_same {
             (self.directory, self.turn) = (Some(directory.to_owned()), None);
@@ -242,6 +249,7 @@ impl Party {
         self.end_wait(&waits::directory());
         self.note_unrecorded();
         self.append_late_acts();
+        self.sureness.take().inspect(|(_, waiting)| _ = waiting.fulfil(()));
     }
 
     fn has_work(&self) -> bool {

@@ -1,64 +1,147 @@
 //! The desks, readers and tellers that a party gives out.
 //!
-//! A restore brings back an object that was revoked since its backup, and nothing leads from the log to that object. So the
-//! log has its fingerprint, and every use is checked against those.
+//! A restore brings back an object that was revoked since its backup, and nothing leads from the log to that object. It
+//! also loses objects, which are made again from their *deeds* if their URLs were pinned. So several objects may be one
+//! gift. Each has the gift's ID, the log has those that were revoked, and every use is checked against them.
+//!
+//! That is sound only while the log is whole. So a deed names its *era*, and all eras end when a recovery skips the log.
 
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::{Object, prelude::*};
 
 use super::{Party, Role};
-use crate::Cause;
+use crate::{Accounts, Cause};
 
-/// An act about an object's fingerprint.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Gift {
     Revoked(u64),
-    /// A restore may give a new object the fingerprint of one that was lost.
+    /// Before version 0.8, a new object may have had the fingerprint of one that was lost.
     Made(u64),
+    EraBegun(u64),
+    ErasEnded,
 }
 
-pub(crate) fn give<T: Object>(role: &impl Role, object: T) -> Ref<T> {
-    let given = Ref::new(object);
-    let print = given.fingerprint();
-    if role.party().update(|party| party.revoked.remove(&print).is_some() || !party.is_sure()) {
-        role.log(&Gift::Made(print).into());
+#[record]
+#[derive(Clone)]
+pub struct Deed {
+    pub(crate) id: u64,
+    era: u64,
+    pub(crate) kind: Kind,
+}
+
+#[record]
+#[derive(Clone)]
+pub(crate) enum Kind {
+    Desk,
+    EscrowReader,
+    LedgerReader,
+    Teller { ledger: String, debit: Option<Accounts>, rank: Rank },
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Rank {
+    Plain,
+    /// It debits no split-off account.
+    Home,
+    /// A desk gave it, so it ends when paying by name does.
+    Payee,
+}
+
+pub(crate) fn new_deed(role: &impl Role, kind: Kind) -> Deed {
+    Deed { id: random(), era: era(role), kind }
+}
+
+pub(crate) fn give<T: Object>(role: &impl Role, object: T, kind: Kind) -> Ref<T> {
+    Ref::with_deed(object, &new_deed(role, kind))
+}
+
+/// It begins one if there is none.
+pub(crate) fn era(role: &impl Role) -> u64 {
+    role.party().read(|party| party.eras.last().copied()).unwrap_or_else(|| {
+        let era = random();
+        act(role, Gift::EraBegun(era));
+        era
+    })
+}
+
+/// For a recovery that goes on without a part of the log. This one's log will replace that.
+pub(super) fn end_eras(role: &impl Role) {
+    if role.party().read(|party| !party.eras.is_empty() || party.counts.done < party.counts.acts) {
+        act(role, Gift::ErasEnded);
     }
-    given
+}
+
+fn act(role: &impl Role, gift: Gift) {
+    role.party().update(|party| party.replay_gift(&gift));
+    role.log(&gift.into());
+}
+
+/// One from before version 0.8 has no deed, and goes by its fingerprint.
+pub(crate) fn id_of<T: Object>(given: Ref<T>) -> u64 {
+    given.deed::<Deed>().map_or_else(|| given.fingerprint(), |deed| deed.id)
 }
 
 /// Does nothing unless it is a live `T`.
 pub(crate) fn take_back<T: Object>(role: &impl Role, given: Ref<T>) {
     if given.is_own() {
-        role.log(&Gift::Revoked(given.fingerprint()).into());
-        role.party().update(|party| party.count_revocation(given.fingerprint()));
+        revoke_id(role, id_of(given));
         given.revoke();
     }
+}
+
+pub(crate) fn revoke_id(role: &impl Role, id: u64) {
+    act(role, Gift::Revoked(id));
+}
+
+/// Answers the kernel's `revive`, once the party has its log.
+pub(crate) async fn revive<R: Role>(
+    this: Ref<R>,
+    deed: &Deed,
+    make: impl Fn(&mut R) -> Result<Ref> + Sync,
+) -> Result<Option<Ref>> {
+    vatkeep_sdk::check_is_kernel()?;
+    let party = this.read(R::party);
+    while let Some(sure) = party.update(Party::when_sure) {
+        sure.await?;
+    }
+    if party.read(|party| party.revoked.contains(&deed.id)) {
+        return Ok(None);
+    }
+    ensure!(
+        party.read(|party| party.eras.contains(&deed.era)),
+        "the vat cannot tell whether this was revoked, since it lacks the log of that time"
+    );
+    this.update(make).map(Some)
 }
 
 impl Party {
     pub(crate) fn replay_gift(&mut self, gift: &Gift) {
         match gift {
-            Gift::Revoked(print) => {
-                self.revoked.insert(print, &());
-                self.count_revocation(*print);
+            Gift::Revoked(id) => {
+                self.revoked.insert(id, &());
+                self.revocations.insert(id, &(self.revocations_of(*id) + 1));
             }
             Gift::Made(print) => _ = self.revoked.remove(print),
+            Gift::EraBegun(era) if self.eras.contains(era) => {}
+            Gift::EraBegun(era) => self.eras.push(*era),
+            Gift::ErasEnded => self.eras.clear(),
         }
     }
 
-    fn count_revocation(&mut self, print: u64) {
-        self.revocations.insert(&print, &(self.revocations_of(print) + 1));
+    fn when_sure(&mut self) -> Option<Promise<()>> {
+        (!self.is_sure()).then(|| self.sureness.get_or_insert_with(|| Promise::open_until(Time::NEVER)).0)
     }
 
-    pub(crate) fn revocations_of(&self, print: u64) -> u32 {
-        self.revocations.get(&print).unwrap_or(0)
+    pub(crate) fn revocations_of(&self, id: u64) -> u32 {
+        self.revocations.get(&id).unwrap_or(0)
     }
 
-    pub(crate) fn has_revoked(&self, given: Ref) -> bool {
-        self.revoked.contains(&given.fingerprint())
+    pub(crate) fn has_revoked<T: Object>(&self, given: Ref<T>) -> bool {
+        !given.is_own() || self.revoked.contains(&id_of(given))
     }
 
-    pub(crate) fn check_gift(&self, given: Ref) -> Result<()> {
+    pub(crate) fn check_gift<T: Object>(&self, given: Ref<T>) -> Result<()> {
         if !self.is_sure() {
             let why = "the vat was restored, and has yet to hear from its directory or its operator what was revoked";
             return Err(Cause::LedgerUnavailable.refusal(why));

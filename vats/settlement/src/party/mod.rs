@@ -13,10 +13,11 @@ mod tentative;
 mod waits;
 
 pub(crate) use consult::{Turn, consult_anew, enrol, notice, record_again, roll, take_turn, trust_operator};
-pub(crate) use gifts::{Gift, give, take_back};
+pub use gifts::Deed;
+pub(crate) use gifts::{Gift, Kind, Rank, era, give, id_of, new_deed, revive, revoke_id, take_back};
 pub(crate) use log::{await_log, recorded};
 pub use notes::Notes;
-pub(crate) use notes::{Note, note};
+pub(crate) use notes::{Note, eras, note};
 pub(crate) use tentative::{confirm, confirm_for};
 use vatkeep_sdk::{
     Object,
@@ -109,9 +110,9 @@ pub struct Party {
     /// Acts since a restore, which must come after those that are yet to be fetched.
     late_acts: Map<u64, Bytes>,
     waits: Map<Tie, waits::Wait>,
-    /// The fingerprints of [objects](gifts) that were revoked in a history that was lost.
+    /// The IDs of the [gifts] that were revoked.
     revoked: Map<u64, ()>,
-    /// How often one with each fingerprint has been revoked, in any history.
+    /// How often one with each ID has been revoked, in any history.
     #[map(name = "revocations")]
     revocations: Map<u64, u32>,
     /// Those of its companion, from 0, and their IDs.
@@ -156,6 +157,12 @@ pub struct Party {
     /// The last row that version 0.6 wrote, if it began to recover on a store from before that.
     #[serde(default, rename = "last_row_of_0_6", skip_serializing_if = "Option::is_none")]
     last_row_of_0_6: Option<u64>,
+    /// Those whose deeds it honours. New deeds name the last.
+    #[serde(default, rename = "eras", skip_serializing_if = "Vec::is_empty")]
+    eras: Vec<u64>,
+    /// For those who wait until it is sure.
+    #[serde(default, rename = "sureness", skip_serializing_if = "Option::is_none")]
+    sureness: Option<(Promise<()>, Resolver<()>)>,
 }
 
 #[methods]

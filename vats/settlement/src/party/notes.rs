@@ -33,6 +33,15 @@ pub struct Notes {
     pub whole: bool,
     /// How many of its rows are gone.
     pub pruned: u64,
+    /// The party's [eras](super::gifts), which hold for the companion's gifts too.
+    #[serde(default)]
+    pub eras: Vec<u64>,
+}
+
+/// For [`Notes::eras`].
+pub(crate) fn eras(role: &impl Role) -> Vec<u64> {
+    super::era(role);
+    role.party().read(|party| party.eras.clone())
 }
 
 /// A second note with the same ID is ignored.

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Drift, Mandate,
     ledger::Welcome,
-    party::{Party, Role, Tie},
+    party::{Party, Rank, Role, Tie, id_of},
 };
 
 const MOST_AT_ONCE: usize = 1000;
@@ -317,10 +317,21 @@ impl Escrow {
     pub(super) fn full_teller(&mut self, this: Ref<Self>, name: &str) -> Result<Ref<Teller>> {
         let mut connected = self.connections.get(name)?;
         if !self.is_live(connected.teller) {
-            connected.teller = self.make_teller(this, name.to_owned(), None);
+            connected.teller = self.make_teller(this, name.to_owned(), None, Rank::Plain);
             self.connections.ledgers.insert(name, &connected);
         }
         Ok(connected.teller)
+    }
+
+    /// For a teller of `connect` that is given again. It is the connection's own once more, unless that has another.
+    pub(super) fn adopt_teller(&mut self, name: &str, teller: Ref<Teller>) -> Ref<Teller> {
+        let Some(connected) = self.connections.find(name) else { return teller };
+        if !self.is_live(connected.teller) {
+            self.connections.ledgers.insert(name, &Connected { teller, ..connected });
+        } else if id_of(connected.teller) == id_of(teller) {
+            return connected.teller;
+        }
+        teller
     }
 
     pub(super) fn connection_drift(&self, name: &str, mandate: Option<Ref<Mandate>>) -> Option<Drift> {

@@ -10,12 +10,12 @@ use crate::{
     cause::Reason,
     escrow::Act,
     packing::{pack, unpack},
-    party::{Party, Role},
+    party::{Party, Role, id_of},
 };
 
 const ACT_ITEMS: usize = 24 * CHUNK_ITEMS;
 
-/// A teller's fingerprint, and how often one with that had been revoked. The teller itself may be lost.
+/// A teller's gift ID, and how often one with that had been revoked. The teller itself may be lost.
 type Print = (u64, u32);
 
 #[derive(Serialize, Deserialize)]
@@ -95,7 +95,7 @@ impl Escrow {
         is_anew: bool,
     ) {
         let tellers = [&given.payer.ledger].into_iter().chain(&given.ledgers);
-        let tellers = Vec::from_iter(tellers.map(|it| self.print(it.object().unwrap_or(*it).fingerprint())));
+        let tellers = Vec::from_iter(tellers.map(|it| self.print(id_of(it.object().unwrap_or(*it)))));
         let before = file.read(File::sending);
         let (pass, has_changed) = (before.pass + u32::from(is_anew), is_anew || tellers != before.tellers);
         let sending = Sending { tellers: tellers.clone(), pass, is_replayed: false, ..before };

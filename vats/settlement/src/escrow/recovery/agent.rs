@@ -4,7 +4,7 @@ use vatkeep_sdk::{caller, prelude::*};
 
 use crate::{
     escrow::Escrow,
-    party::{self, GRANT, Party, Role, Roll, Tie, Turn},
+    party::{self, Deed, GRANT, Party, Role, Roll, Tie, Turn},
 };
 
 #[object(name = "EscrowAgent", compact)]
@@ -18,11 +18,18 @@ impl EscrowAgent {
         let this = Ref::new(Self { escrow });
         this.grant_as(GRANT);
         this.wake_on_restore();
+        this.revives();
         this
     }
 
     pub fn roll(&self, after: Option<Tie>) -> Roll {
         party::roll(self.escrow, after.as_ref())
+    }
+
+    /// For the kernel.
+    pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref>> {
+        let root = this.read(|agent| agent.escrow);
+        party::revive(root, &deed, |escrow| escrow.give_again(root, &deed)).await
     }
 
     /// Tells the ledger that is connected as `own_name` which ledger has another name.

@@ -50,7 +50,7 @@ pub(super) struct Epoch {
     pub after: u64,
     /// How many cranks have changed a try.
     pub changes: u64,
-    /// The log has given back the revocation of a desk, a reader or a teller.
+    /// A desk, a reader or a teller may be live though its gift was revoked.
     pub has_revoked: bool,
 }
 
@@ -111,6 +111,8 @@ pub(crate) enum Act {
     JointLoss(String, bool),
     /// As `UpgradedAt`, but past version 0.7.
     SkippedAt(Time),
+    /// The gift ID of a teller that a desk gave.
+    Payee(u64),
 }
 
 impl From<Note> for Act {
@@ -215,6 +217,10 @@ impl Restoration {
         self.epoch.has_revoked
     }
 
+    pub fn note_twin(&mut self) {
+        self.epoch.has_revoked = true;
+    }
+
     /// For a crank that has changed a try.
     pub fn note_change(&mut self) {
         self.epoch.changes += u64::from(self.epoch.history == incarnation());
@@ -289,6 +295,7 @@ impl Role for Escrow {
             }
             Act::Upgraded => self.party().update(Party::replay_upgrade),
             Act::PayByName(allowed) => self.payees.are_allowed = allowed,
+            Act::Payee(id) => self.payees.gifts.insert(&id, &()),
             Act::KeepFor(ms) => self.retention.keep_ms = Some(ms),
         }
         Ok(1)
@@ -370,7 +377,7 @@ impl Role for Escrow {
 }
 
 impl Escrow {
-    fn helpers(&self) -> Helpers {
+    pub(super) fn helpers(&self) -> Helpers {
         self.helpers.get(&0).expect("they are made at the start, or by the upgrade")
     }
 

@@ -5,8 +5,8 @@ use vatkeep_sdk::{caller, granted, prelude::*};
 use super::Lack;
 use crate::{
     escrow::{EscrowAgent, EscrowAgentCalls},
-    ledger::{Connection, IdState, Ledger},
-    party::{self, GRANT, Party, Role, Roll, Tie, Turn, pause},
+    ledger::{Connection, IdState, Ledger, LedgerReader},
+    party::{self, Deed, GRANT, Kind, Party, Role, Roll, Tie, Turn, pause},
     resync::Greeting,
 };
 
@@ -21,11 +21,22 @@ impl LedgerAgent {
         let this = Ref::new(Self { ledger });
         this.grant_as(GRANT);
         this.wake_on_restore();
+        this.revives();
         this
     }
 
     pub fn roll(&self, after: Option<Tie>) -> Roll {
         party::roll(self.ledger, after.as_ref())
+    }
+
+    /// For the kernel.
+    pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref>> {
+        let ledger = this.read(|agent| agent.ledger);
+        party::revive(ledger, &deed, |_| {
+            ensure!(matches!(deed.kind, Kind::LedgerReader), "that is no deed of a ledger's");
+            Ok(Ref::with_deed(LedgerReader { ledger }, &deed).cast())
+        })
+        .await
     }
 
     /// Whether it has pruned a try after this one.

@@ -247,7 +247,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn helpers(&self) -> (Ref<Party>, Ref<LedgerAgent>) {
+    pub(super) fn helpers(&self) -> (Ref<Party>, Ref<LedgerAgent>) {
         self.helpers.get(&0).expect("they are made at the start, or by the upgrade")
     }
 
