@@ -95,6 +95,13 @@ impl<'w, T> Remote<'w, T> {
         self.world.remote(self.reference.cast())
     }
 
+    /// Pins its URL, so that its vat is asked to [give it again](vatkeep_sdk::Ref::revives) after a restore.
+    pub fn pin(self) -> Self {
+        let (kernel, token) = self.world.url(&self.reference);
+        self.world.network().ask(kernel, Request::Pin(token));
+        self
+    }
+
     /// Lets go of the object.
     pub fn forget(self) {
         let (kernel, token) = self.world.url(&self.reference);

@@ -11,6 +11,7 @@ use std::{
 use vatkeep_abi::Time;
 use vatkeep_kernel::{
     Boot, Limits, LinkError, MachineTime, Now, Output, Recovery, Reply, Request, RequestId, Start, Want,
+    admin::UrlId,
 };
 use vatkeep_wire::{Incarnation, KernelId};
 
@@ -38,6 +39,9 @@ struct Member {
     moves: u8,
     /// It has had input since its last turn, or had more to do then.
     due: bool,
+    /// What outlasts its disk, as `urls.revoked` does: the deeds of pinned URLs, and the URLs that were revoked.
+    deeds: Vec<Vec<u8>>,
+    revoked: BTreeSet<UrlId>,
 }
 
 #[derive(Default)]
@@ -137,6 +141,8 @@ impl Network {
             clock_skew_ms: 0,
             moves: 0,
             due: false,
+            deeds: Vec::new(),
+            revoked: BTreeSet::new(),
         });
         for kernel in self.all() {
             if self.is_up(kernel) {
@@ -172,6 +178,7 @@ impl Network {
         self.members[kernel.0].incarnation = running.status().incarnation;
         self.members[kernel.0].kernel = Some(running);
         self.name_members(kernel);
+        self.offer_deeds(kernel);
         self.commit(kernel);
         self.members[kernel.0].due = true;
         for (id, (to, request)) in self.unanswered.clone() {
@@ -272,7 +279,21 @@ impl Network {
         changed
     }
 
+    fn offer_deeds(&mut self, kernel: Kernel) {
+        let Member { deeds, revoked, .. } = &self.members[kernel.0];
+        if !deeds.is_empty() {
+            let (deeds, revoked) = (deeds.clone(), revoked.clone());
+            self.input(kernel).recall_deeds(&deeds, Some(&revoked));
+        }
+    }
+
     fn commit(&mut self, kernel: Kernel) {
+        let news = self.running(kernel).take_url_news();
+        self.members[kernel.0].deeds.extend(news.deeds);
+        self.members[kernel.0].revoked.extend(news.revoked);
+        if news.wants_deeds {
+            self.offer_deeds(kernel);
+        }
         let sealed = self.running(kernel).seal();
         let mut batches = Vec::new();
         for peer in self.all() {

@@ -30,6 +30,7 @@ mod loose_ends;
 mod losses;
 mod lost_files;
 mod old_stores;
+mod pinned;
 mod reconnecting;
 mod recovery;
 mod releases;
