@@ -178,7 +178,7 @@ impl Network {
         self.members[kernel.0].incarnation = running.status().incarnation;
         self.members[kernel.0].kernel = Some(running);
         self.name_members(kernel);
-        self.offer_deeds(kernel);
+        self.offer_deeds(kernel, true);
         self.commit(kernel);
         self.members[kernel.0].due = true;
         for (id, (to, request)) in self.unanswered.clone() {
@@ -279,11 +279,11 @@ impl Network {
         changed
     }
 
-    fn offer_deeds(&mut self, kernel: Kernel) {
+    fn offer_deeds(&mut self, kernel: Kernel, is_boot: bool) {
         let Member { deeds, revoked, .. } = &self.members[kernel.0];
         if !deeds.is_empty() {
             let (deeds, revoked) = (deeds.clone(), revoked.clone());
-            self.input(kernel).recall_deeds(&deeds, Some(&revoked));
+            self.input(kernel).recall_deeds(&deeds, is_boot.then_some(&revoked));
         }
     }
 
@@ -292,7 +292,7 @@ impl Network {
         self.members[kernel.0].deeds.extend(news.deeds);
         self.members[kernel.0].revoked.extend(news.revoked);
         if news.wants_deeds {
-            self.offer_deeds(kernel);
+            self.offer_deeds(kernel, false);
         }
         let sealed = self.running(kernel).seal();
         let mut batches = Vec::new();

@@ -215,6 +215,8 @@ fn a_hub_that_recovers_on_0_7_nets_a_split_off_ledgers_legs_at_that_ledger_once_
         assert_eq!(before[0], ("annex".into(), 500));
         scheme.restore(&backups);
         upgrade_the_centre(&scheme);
+        // Version 0.7 cannot read the whole log, so the escrow recovers only now.
+        world.advance(A_WHILE);
         assert_eq!(nets(&scheme), before, "a leg counts at another ledger, with {closed} closed");
     }
 }

@@ -98,8 +98,13 @@ impl Registry {
     /// Gives a restored caller an epoch after any that the directory knows, and after its own `latest`.
     pub async fn begin(this: Ref<Self>, identity: u64, claim: Claim, latest: u64) -> Result<Begun> {
         let (directory, party) = this.read(|registry| (registry.directory, registry.party()));
+        let address = party.clone().unwrap_or_default();
+        let epoch = || directory.read(|it| it.entries.get(&address).map(|entry| entry.epoch));
+        let before = epoch();
         // A refusal must not take back the caller's place in the roll call.
         sleep(Duration::ZERO).await;
+        // A party that has opened without this answer may have sent its log meanwhile. A later epoch would shut it out.
+        ensure!(epoch() == before, "it has changed epoch meanwhile");
         let party = party?;
         directory.update(|directory| directory.begin(&party, identity, claim.clone(), latest))
     }
