@@ -27,7 +27,7 @@ an independent reader to refute. Those that stood are in [the known issues](../d
 
 Four more need no second run:
 
-- **What only lost machines had:** lines of the record of actions, a settlement with no witness, and pruned terms. A payment within a bank has two records, at its bank and its hub.
+- **What only lost machines had:** lines of the record of actions, a settlement with no witness, as each that 0.6 ended within one kernel is until its upgrade has logged it, and pruned terms. A payment within a bank has two records, at its bank and its hub.
   A third would cost each a round trip and could be lost too, so that one is a trade.
 - **A stolen disk has every URL.** A kernel that restarts unattended keeps its keys there. For `store/` alone, tokens could be derived from `key.pem`.
 - **A member keeps what it was given.** The kernel cannot tell a share that the bank meant from one that its operator made for themselves.
@@ -45,4 +45,5 @@ Four more need no second run:
 | A spare hub cannot know of a split | It cannot, but the bank could give an error to repeat. |
 | A lost giver's holds must stay | The stranger could say by way of a member that it claims nothing. That needs a new message. |
 | The archive must lag after a start | It is a choice: the kernel could confirm nothing until the archive has its rows. |
-| Only the last 100,000 of 0.6's settlements can be logged | The rest could go to a ledger as their witness. |
+| Only the last 100,000 of 0.6's settlements can be logged | The rest could go to a ledger as their witness. They now all go to the directory, in slices. |
+| What an escrow of 0.6 had pruned is on no machine | The ledger beside it may still have the sealed terms at the upgrade, which now fetches them. It stands if both had pruned. |

@@ -9,4 +9,5 @@
 - **Cure:** It now logs every one whose terms it has, exported or not, and forgets none meanwhile. Each slice waits for the directory, so an operator's act waits behind at most 100 rows.
   A store that has such a try finished passes over its fact, since its ledger may have pruned it. `what_0_6_ended_within_one_kernel_outlasts_a_restore_however_old_it_is` and `many_settlements_that_0_6_ended…` failed without this.
 - **Price:** The log and the directory keep about 150 bytes for each, for ever. A ledger as the witness would prune them after five days, while an older backup may still be restored.
-- **Left:** One that was pruned, or whose disk goes before it is logged, is on no machine.
+- **A wrong guess:** That what the escrow had pruned was gone. A ledger beside it is pruned on its own schedule, so the upgrade also pages through those, and unseals what they have.
+- **Left:** One that both had pruned, or whose disk goes before it is logged, is on no machine.

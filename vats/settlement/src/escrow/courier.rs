@@ -63,6 +63,9 @@ pub(super) enum Task {
     /// Logs what version 0.6 ended within this kernel.
     #[serde(rename = "LogInside")]
     LogInside(Option<left_inside::Walk>),
+    /// The same, for what only this ledger has, after this try.
+    #[serde(rename = "LogPruned")]
+    LogPruned(String, u64),
 }
 
 /// Only the kernel ever holds it.
@@ -138,6 +141,10 @@ impl Task {
             Self::LogFunded(from) => return this.update(|escrow| escrow.log_funded_slice(from)),
             Self::SeekInside(_) => return,
             Self::LogInside(walk) => match left_inside::log_inside(this, walk).await {
+                Some(task) => tail!(Escrow::run_errand(this, task)),
+                None => return,
+            },
+            Self::LogPruned(ledger, after) => match left_inside::log_pruned(this, ledger, after).await {
                 Some(task) => tail!(Escrow::run_errand(this, task)),
                 None => return,
             },

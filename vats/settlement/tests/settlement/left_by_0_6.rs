@@ -206,6 +206,7 @@ const A_WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 enum Left {
     All,
     Terms,
+    LedgersTerms,
     Nothing,
 }
 
@@ -215,8 +216,14 @@ fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool, left: Left) -> E
     let older = back_up(world, &[market.hub]);
     assert_eq!(market.escrow.settle(market.inside("x", 10)).wait().unwrap().outcome, Outcome::Committed);
     world.run();
-    if left == Left::Nothing {
+    if matches!(left, Left::LedgersTerms | Left::Nothing) {
         market.escrow.keep_for(0).wait().unwrap();
+    }
+    if left == Left::Nothing {
+        let ledger = market.ledgers[0];
+        ledger.keep_for(0).wait().unwrap();
+        let end = ledger.statement(None, None).wait().unwrap().next.unwrap();
+        while !ledger.prune(&end).wait().unwrap().done {}
     }
     if left != Left::All {
         let end = market.escrow.outcomes(None, None, None).wait().unwrap().next.unwrap();
@@ -237,14 +244,25 @@ fn restore_after_0_6_paid_inside(world: &World, lacks_it: bool, left: Left) -> E
 
 #[test]
 fn what_0_6_ended_within_one_kernel_outlasts_a_restore_however_old_it_is() {
-    for (lacks_it, left) in [(true, Left::All), (false, Left::All), (true, Left::Terms)] {
+    for (lacks_it, left) in [
+        (true, Left::All),
+        (false, Left::All),
+        (true, Left::Terms),
+        (true, Left::LedgersTerms),
+        (false, Left::LedgersTerms),
+    ] {
         let world = sandboxed();
         let market = restore_after_0_6_paid_inside(&world, lacks_it, left);
-        if left == Left::Terms {
+        if lacks_it && left != Left::All {
             market.escrow.open_without("directory").wait().unwrap();
             world.advance(A_WHILE);
         }
         assert_eq!((market.outcome("x"), market.balances()), (Some(Outcome::Committed), [390, 1600]));
+        let outcomes = market.escrow.outcomes(None, Some(1000), None).wait().unwrap().rows;
+        assert_eq!(
+            outcomes.iter().filter(|it| it.id == "x").count(),
+            usize::from(lacks_it || left == Left::All)
+        );
         market.assert_nothing_frozen();
     }
 }

@@ -2,15 +2,16 @@
 //!
 //! An upgrade puts all of that in the log, the latest first, and nothing is forgotten meanwhile. Each slice waits until the directory
 //! has the one before, so other acts are not held up. The log also names the last outcome that it may lack, and a store from before
-//! that waits for its operator.
+//! that waits for its operator. What the escrow has pruned is fetched from the ledgers beside it, if they still have it.
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{granted, prelude::*};
 
 use crate::{
     SLICE_ROWS,
     escrow::{Act, Courier, Escrow, Task, attempt::Try},
-    party::{Role, pause, recorded},
-    resync::weight,
+    ledger::{LedgerAgent, LedgerAgentCalls},
+    party::{GRANT, Role, pause, recorded},
+    resync::{Reported, Said, read_report, weight},
     wire::End,
 };
 
@@ -31,13 +32,38 @@ pub(in crate::escrow) struct Walk {
 
 /// Logs one slice. Returns what is left to do.
 pub(in crate::escrow) async fn log_inside(this: Ref<Escrow>, walk: Option<Walk>) -> Option<Task> {
-    // A restored store may yet be told that the log has them all.
-    if !this.read(Escrow::is_sure) || recorded(this).await.is_err() || !this.read(Escrow::is_sure) {
-        pause(u32::BITS).await;
+    if !has_turn(this).await {
         return Some(Task::LogInside(walk));
     }
-    sleep(Duration::ZERO).await;
     this.update(|escrow| escrow.log_inside_slice(walk))
+}
+
+/// The same, for the tries after this one that only the ledger has. It waits until that has been upgraded too.
+pub(in crate::escrow) async fn log_pruned(this: Ref<Escrow>, ledger: String, after: u64) -> Option<Task> {
+    if !has_turn(this).await {
+        return Some(Task::LogPruned(ledger, after));
+    }
+    let address =
+        this.read(|it| it.links.find(&ledger).filter(|it| !it.standing.is_gone).map(|it| it.address))?;
+    let page = granted::<LedgerAgent>(&address, GRANT).kept_after(&ledger, after).await;
+    match page.and_then(|page| this.read(|escrow| escrow.log_pruned_page(&ledger, &page))) {
+        Ok(last) => Some(Task::LogPruned(ledger, last?)),
+        Err(_) => {
+            pause(u32::BITS).await;
+            Some(Task::LogPruned(ledger, after))
+        }
+    }
+}
+
+/// Waits until the directory has the log so far, or else pauses. A restored store may yet be told that the log has them all.
+async fn has_turn(this: Ref<Escrow>) -> bool {
+    let has_turn = this.read(Escrow::is_sure) && recorded(this).await.is_ok();
+    if has_turn {
+        sleep(Duration::ZERO).await
+    } else {
+        pause(u32::BITS).await
+    }
+    has_turn
 }
 
 impl Escrow {
@@ -47,9 +73,17 @@ impl Escrow {
             return;
         }
         self.witnesses.upgrades.insert(&SOUGHT, &());
-        if self.witnesses.last_of_0_6() > 0 && self.links.after(None).any(|(_, link)| !link.is_remote) {
+        if self.witnesses.last_of_0_6() == 0 {
+            return;
+        }
+        let beside = self.links.after(None).filter(|(_, link)| !link.is_remote).map(|(name, _)| name);
+        let beside = Vec::from_iter(beside);
+        if !beside.is_empty() {
             self.witnesses.upgrades.insert(&UNLOGGED, &());
             self.log_inside_slice(None).into_iter().for_each(|rest| Courier::spawn(self.this(), rest));
+        }
+        for ledger in beside.into_iter().filter(|it| self.books.forgotten.contains(it)) {
+            Courier::spawn(self.this(), Task::LogPruned(ledger, 0));
         }
     }
 
@@ -89,6 +123,32 @@ impl Escrow {
             found.inspect(|attempt| self.log_if_ended_inside(number, attempt, at));
         }
         Some(Task::LogInside(Some(walk)))
+    }
+
+    /// Returns where to go on from.
+    fn log_pruned_page(&self, ledger: &str, page: &[u8]) -> Result<Option<u64>> {
+        let ((rows, dates), secret) = (read_report(page)?, self.secret());
+        let most = self.witnesses.last_of_0_6().min(self.books.forgotten.get(ledger).unwrap_or(0));
+        for Reported { number, said, id, sealed } in &rows {
+            let end = match *said {
+                Said::Ended(end, tag) if tag == secret.tag(*number, end) => end,
+                Said::Declined => End::Refunded,
+                _ => continue,
+            };
+            if *number <= most
+                && end != End::Dropped
+                && !self.tries.contains(*number)
+                && let Some(terms) = secret.unseal(*number, id, sealed).map(|terms| self.located(terms))
+                && terms.parts.iter().all(|it| it.is_beside)
+                // A payer's ledger uses up the ID as it declines. Otherwise the try may have been dropped.
+                && (matches!(said, Said::Ended(..)) || terms.parts.iter().any(|it| it.ledger == ledger && it.pays()))
+            {
+                let at = dates.get(number).map_or(terms.submitted, |it| it.at);
+                let logged = self.unknown_try(*number, id.clone(), terms).attempt.for_log();
+                self.log(&Act::Facts(at, vec![(*number, Some(end), logged)]));
+            }
+        }
+        Ok(rows.last().map(|it| it.number).filter(|last| *last < most))
     }
 
     pub(super) fn log_if_ended_inside(&self, number: u64, attempt: &Try, at: Time) {

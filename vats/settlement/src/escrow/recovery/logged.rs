@@ -20,9 +20,9 @@ impl Escrow {
     }
 
     pub(super) fn replay_fact(&mut self, at: Time, (number, fact, logged): &(u64, Fact, Bytes)) -> usize {
-        // An upgrade logs tries that had finished long before. Their ledgers may have pruned them.
+        // An upgrade logs tries that had finished long before. This store, or their ledgers, may have pruned them.
         let has_it = |it: Try| it.is_finished() && it.end() == *fact;
-        if *number <= self.witnesses.last_of_0_6() && self.attempt(*number).is_some_and(has_it) {
+        if *number <= self.witnesses.last_of_0_6() && self.attempt(*number).is_none_or(has_it) {
             return 1;
         }
         self.replay_try(*number, logged, |attempt| {

@@ -98,6 +98,11 @@ impl LedgerAgent {
         })
     }
 
+    /// A page of the tries after this one that it has not pruned, for an escrow that has.
+    pub fn kept_after(&self, name: String, after: u64) -> Result<Bytes> {
+        self.serve(name, None, |ledger, _, connection| Ok(ledger.kept_after(connection.number, after).1))
+    }
+
     /// A page of the tries that it holds.
     pub fn holds(&self, name: String, epoch: u64, after: u64) -> Result<Vec<u64>> {
         self.serve(name, Some(epoch), |ledger, _, connection| {

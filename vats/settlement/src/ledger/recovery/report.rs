@@ -67,6 +67,11 @@ impl Ledger {
     /// Returns how far it has come, and a page. One that ends for its size has at least one try.
     pub(super) fn report_after(&self, connection: ConnectionNo, after: u64) -> Result<(u64, Bytes)> {
         ensure!(self.tries.last_forgotten(connection) <= after, "{TOO_OLD}");
+        Ok(self.kept_after(connection, after))
+    }
+
+    /// The same, though it may have pruned some.
+    pub(super) fn kept_after(&self, connection: ConnectionNo, after: u64) -> (u64, Bytes) {
         let mut bytes = 0;
         let has_room = |(it, _): &Told| {
             let has_room = bytes < PAGE_BYTES;
@@ -76,7 +81,7 @@ impl Ledger {
         let all = self.tries.all_from((connection, after.saturating_add(1)));
         let page =
             Vec::from_iter(all.map(|(number, kept)| tell(number, kept)).take(PAGE_LEGS).take_while(has_room));
-        Ok((page.last().map_or(after, |it| it.0.number), self.pack_report(connection, page)))
+        (page.last().map_or(after, |it| it.0.number), self.pack_report(connection, page))
     }
 
     fn pack_report(&self, connection: ConnectionNo, page: Vec<Told>) -> Bytes {
