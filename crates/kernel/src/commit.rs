@@ -63,6 +63,8 @@ pub(crate) struct Log {
     epoch_ended_idle: bool,
     /// The table and the place in it that an eviction pass has reached.
     eviction: Option<(usize, usize)>,
+    /// The last epoch that had been checkpointed when it began.
+    evicted_epoch: u32,
     stalled_at_us: Option<u64>,
     next_probe_us: u64,
     /// Each table's count of rows, as last logged.
@@ -90,6 +92,7 @@ impl Log {
             last_cranks: (0, 0),
             epoch_ended_idle: false,
             eviction: None,
+            evicted_epoch: 0,
             stalled_at_us: None,
             next_probe_us: 0,
             spare_job_steps: 0,
@@ -168,7 +171,9 @@ impl Log {
             backing.last_stored_id.set(last_id);
             self.low_space_bytes = 0;
             self.uncovered.retain(|(uncovered, _)| *uncovered > epoch);
-            self.eviction.get_or_insert((0, 0));
+            if self.eviction.is_none() {
+                (self.eviction, self.evicted_epoch) = (Some((0, 0)), epoch);
+            }
             (self.spare_job_steps, self.spare_collection_steps) = (SPARE_STEPS, SPARE_STEPS);
         }
     }
@@ -177,9 +182,15 @@ impl Log {
         self.eviction.is_some()
     }
 
+    /// How many epochs have been checkpointed during the pass. Their rows take memory that nothing else counts.
+    pub fn epochs_past_eviction(&self) -> u32 {
+        self.eviction.map_or(0, |_| self.backing.checkpointed.get() - self.evicted_epoch)
+    }
+
     pub fn evict(&mut self, tables: &mut AllTables<'_>, rows: usize) {
         let (first, mut from) = self.eviction.take().unwrap_or_default();
         if (first, from) == (0, 0) {
+            self.evicted_epoch = self.backing.checkpointed.get();
             self.backing.budget.begin_eviction(self.backing.loaded_bytes.take(), self.epoch_ended_idle);
         }
         let mut left = rows;

@@ -10,6 +10,8 @@ use crate::{
 };
 
 const EVICTED_AT_ONCE: usize = 128;
+/// A pass gets twice the time for each epoch that overtakes it, so no writer outruns it.
+const MOST_EVICTION_DOUBLINGS: u32 = 5;
 /// A round waits this long for what one of its cranks has put off. Then the rest of it is left for the next.
 const CATCH_UP_NS: u64 = 200_000;
 
@@ -175,13 +177,15 @@ impl Kernel {
 
     /// It is in no lane, since it must go on while the kernel is stalled or fenced, and need not delay a seal.
     fn evict(&mut self, budget_us: u64) {
-        let most_ns = self.scheduler.time_to_evict_ns(budget_us, self.eviction_is_late());
+        let overtaken = self.log.epochs_past_eviction().min(MOST_EVICTION_DOUBLINGS);
+        let is_late = overtaken > 0 || self.eviction_is_late();
+        let most_ns = self.scheduler.time_to_evict_ns(budget_us, is_late).saturating_mul(1 << overtaken);
         let began_ns = self.stopwatch.clock_ns;
         while self.eviction_is_due() && self.stopwatch.clock_ns - began_ns <= most_ns {
             self.evict_rows(EVICTED_AT_ONCE);
             self.vats.offer_chores();
             self.scheduler.time.eviction_ns += self.stopwatch.lap_ns();
-            if self.vats.rows().maps.is_evicting_away() {
+            if overtaken == 0 && self.vats.rows().maps.is_evicting_away() {
                 break;
             }
         }

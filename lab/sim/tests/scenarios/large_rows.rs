@@ -111,3 +111,26 @@ fn one_crank_lists_objects_that_outweigh_the_row_cache() {
         world.assert_all_is_collected();
     }
 }
+
+#[test]
+fn a_vat_that_keeps_adding_rows_does_not_outrun_their_eviction() {
+    const ROWS: u32 = 4000;
+    let limits = Limits { checkpoint_bytes: 512 << 10, ..Limits::default() };
+    let (mut world, [a]) = World::with_setup(1, Setup { cores: 3, ..large(limits) });
+    let (own, mut most) = (world.introduce(a, a), 0);
+    let calls = Vec::from_iter((0..100).map(|nth| {
+        let add = world.script(move |vat| {
+            let root = vat.get(own);
+            (nth * ROWS..(nth + 1) * ROWS).for_each(|row| vat.set_numbered(root, 1000 + row, Some(&[])));
+            Finish::DONE
+        });
+        world.send(a, own, "add", &[], add)
+    }));
+    world.run_until(600_000, |world| {
+        most = world.cached_row_bytes(a.kernel).max(most);
+        world.outcome(calls[99]).is_some()
+    });
+
+    assert_eq!(world.outcome(calls[99]), FULFILLED);
+    assert!(most < 12 * limits.checkpoint_bytes, "rows took {most} bytes");
+}

@@ -1,0 +1,7 @@
+# Opening accounts outgrew the memory budget
+- **Found by:** a test of size, which took 3.8 GiB of a budget of 128 MiB.
+- **How it showed:** Memory grew for as long as a vat kept adding rows.
+- **Cause:** Rows that a checkpoint covers count towards nothing until a pass evicts them. A pass got at most a quarter of the time that cranks did, or with helpers one slice between two turns. It walks every place, so once behind it only got slower.
+- **Fix:** A pass gets twice the time for each epoch that is checkpointed while it lasts. Six million accounts had taken 740 MiB, and twelve million now take 247.
+- **Left:** That is still twice such a budget. The caches take three quarters, and up to five epochs of changed rows do not shrink with it.
+- **Test:** `a_vat_that_keeps_adding_rows_does_not_outrun_their_eviction` in lab/sim/tests/scenarios/large_rows.rs, which held 43 MB without the fix.
