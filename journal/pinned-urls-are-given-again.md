@@ -21,3 +21,18 @@ A restored store gives each such URL that it has never had a row with no target,
 3. The vat cannot answer, the holder revokes the URL and is told that there is none, and a later try succeeds. So the row stays, and that revocation counts.
 
 **Not given again:** roots, imports, objects with no deed (all that 0.7's vats made), a URL that was pinned while it was still a promise, and anything after a start with no backup, whose store has another secret. `url lost` names those.
+
+## The vats' half
+
+Each teller, desk and reader gets a random ID in its deed, and the log's `Revoked` names that. One of 0.7 has no deed, and its fingerprint serves as its ID, so no object or log needed a migration.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| The backup has the object too | Make a second one. Every use checks the ID, so a revocation of either ends both. | An index from ID to object. It would keep every gift alive, and a bank makes a reader each time that it waits for news. |
+| A recovery has skipped the log | A deed names an *era*, a random number that the log has. `open_without '"directory"'` ends every era. | A mark at the skip. A store of 0.7 skips without leaving one, and would revive a revoked teller once upgraded. A flag in the store: the next restore is vouched for, by a log that now lacks the revocation. |
+| A store of 0.7 meets an era in the log | It cannot read that, and recovers once its vat is upgraded. | An act that it passes over. It would then have no era, and every such URL would be lost. |
+| A desk's payee | Its ID is logged, so `pay_by_name false` revokes it even if its object is lost. | A count of stops in the deed. Late acts are replayed twice, so counts differ between histories. |
+
+**Found on the way.** The test of a skipped log failed because the directory had shut the escrow out. Its request for an epoch, sent before `open_without`, was overtaken by its log, and then raised the epoch past the escrow's. Such a request is now refused.
+
+**Still lost:** pinned mandates, and an arbiter's buyers and sellers, which have no deeds.

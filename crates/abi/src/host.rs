@@ -141,6 +141,10 @@ pub trait Host {
     /// Asks for a [`crate::Delivery::GroupEnd`] to an object of this vat, just before this crank's commit group is synced or
     /// as soon after as the vat can run. Requests that have yet to be served share one.
     fn wake_at_group_end(&mut self, object: Handle) -> Result<(), Fault>;
+    /// Says that the crank works through this many more items, each of which could have been a call. It changes no result.
+    fn declare_items(&mut self, _count: u32) -> Result<(), Fault> {
+        Ok(())
+    }
 
     /// Lets any vat of any member call one of this vat's objects by `name`, or with `None` ends that. It keeps the object alive.
     fn grant(&mut self, name: &str, object: Option<Handle>) -> Result<(), Fault>;

@@ -222,6 +222,12 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn declare_items(&mut self, count: u32) -> Result<(), Fault> {
+        imports::declare_items(count);
+        Ok(())
+    }
+
+    #[inline]
     fn map_get(&mut self, map: MapId, key: Key<'_>) -> Result<Option<Value<'_>>, Fault> {
         Ok(self.reply.entry(map, key))
     }

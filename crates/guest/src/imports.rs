@@ -67,6 +67,7 @@ unsafe extern "C" {
     pub safe fn revoke(object: Handle);
     pub safe fn watch(target: Handle, watcher: Handle);
     pub safe fn wake_at_group_end(object: Handle);
+    pub safe fn declare_items(count: u32);
 
     pub safe fn grant(name: &Span<'_, u8>, object: u64);
     pub safe fn granted(address: &Span<'_, u8>, name: &Span<'_, u8>) -> Handle;

@@ -328,6 +328,7 @@ impl Host for Asker {
         write(object: Handle, state: Value<'_>) -> ();
         watch(target: Handle, watcher: Handle) -> ();
         wake_at_group_end(object: Handle) -> ();
+        declare_items(count: u32) -> ();
         map_prefetch(map: MapId, key: Key<'_>) -> ();
         grant(name: &str, object: Option<Handle>) -> ();
         granted(address: &str, name: &str) -> Handle;

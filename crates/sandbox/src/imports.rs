@@ -335,6 +335,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         revoke(object: u32) => act(|_, host| host.revoke(Handle(object)));
         watch(target: u32, watcher: u32) => act(|_, host| host.watch(Handle(target), Handle(watcher)));
         wake_at_group_end(object: u32) => act(|_, host| host.wake_at_group_end(Handle(object)));
+        declare_items(count: u32) => act(|_, host| host.declare_items(count));
 
         grant(name: u32, object: u64) => act(|args, host| host.grant(args.text(name)?, object.try_into().ok().map(Handle)));
         granted(address: u32, name: u32) => act(|args, host| Ok(host.granted(args.text(address)?, args.text(name)?)?.0));

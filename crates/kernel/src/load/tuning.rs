@@ -19,6 +19,19 @@ pub(super) const WIDENING_TRIPS: u64 = 6;
 
 const _: () = assert!(KEPT_US < TARGET_US && TARGET_US < LONGEST_US);
 
+// Cranks that do the work of many calls.
+
+/// What each item may take without making its crank a costly one.
+pub(crate) const CALL_NS: u64 = 30_000;
+/// A crank that takes longer than so many may holds up others, whatever it declares.
+pub(crate) const MOST_ALLOWED_CALLS: u64 = 1024;
+/// For a crank that declares nothing: one call may write this many entries, and each of the next so many counts as another.
+pub(crate) const OWN_WRITES: u64 = 4;
+pub(crate) const WRITES_PER_CALL: u64 = 2;
+pub(crate) const MOST_GUESSED_CALLS: u64 = 256;
+/// What a stream's entry takes, unless that has been measured.
+pub(crate) const PLAIN_ENTRY_NS: u64 = 4000;
+
 // The door.
 
 /// Once requests wait this long, those that begin nothing, such as repeats, are answered as they come. A call that has

@@ -2,19 +2,16 @@
 //!
 //! A vat may [send one message for many calls](crate::vats::group_end), and does so the more, the busier it is. Were such cranks
 //! judged by their length, and their queues by their entries, a kernel would put them last just when it fell behind with them.
-//! So a crank counts as more calls for the map entries that it writes. That decides only whose turn is next.
+//! So a crank counts as a call for each item that it declares. That decides only whose turn is next.
 
-/// One call may write this many entries. Each of the next so many counts as another call.
-const OWN_WRITES: u64 = 4;
-const WRITES_PER_CALL: u64 = 2;
-/// What each such call may take without making its crank a costly one.
-const CALL_NS: u64 = 30_000;
-/// A crank that takes longer than these may holds up others, whatever it writes.
-const MOST_CALLS: u64 = 256;
+use crate::load::tuning::{CALL_NS, MOST_ALLOWED_CALLS, MOST_GUESSED_CALLS, OWN_WRITES, WRITES_PER_CALL};
 
-/// How many calls a crank stands for, besides its own.
-pub(crate) fn extra_calls(map_writes: usize) -> u64 {
-    ((map_writes as u64).saturating_sub(OWN_WRITES) / WRITES_PER_CALL).min(MOST_CALLS)
+/// How many calls a crank stands for, besides its own. One that declares nothing goes by the map entries that it writes.
+pub(crate) fn extra_calls(items: u32, map_writes: usize) -> u64 {
+    match items.checked_sub(1) {
+        Some(extra) => extra.into(),
+        None => ((map_writes as u64).saturating_sub(OWN_WRITES) / WRITES_PER_CALL).min(MOST_GUESSED_CALLS),
+    }
 }
 
 /// What the last few cranks or steps have been like.
@@ -34,7 +31,8 @@ impl Usual {
     #[inline]
     pub fn note(&mut self, count: u64, ns: u64, extra_calls: u64) {
         self.ns = (3 * self.ns + ns / count) / 4;
-        self.allowed_ns = (3 * self.allowed_ns + extra_calls * CALL_NS / count) / 4;
+        let allowed_ns = extra_calls.min(count * MOST_ALLOWED_CALLS) * CALL_NS / count;
+        self.allowed_ns = (3 * self.allowed_ns + allowed_ns) / 4;
     }
 
     #[inline]

@@ -7,15 +7,13 @@
 use std::collections::BTreeSet;
 
 use super::{Pace, Source, Usual};
-use crate::Lookup;
+use crate::{Lookup, load::tuning::PLAIN_ENTRY_NS};
 
 /// How long a source runs before the next is chosen. A step is never interrupted.
 pub(crate) const TURN_NS: u64 = 60_000;
 /// A backlog keeps its lane until it has been served this much more than the next. Passing among 300 peers at every
 /// turn would make each batch log, acknowledge and grant credit to dozens of them.
 pub(super) const RUN_NS: u64 = 1_000_000;
-/// What an entry is taken to cost until one has been measured.
-const FIRST_ENTRY_NS: u64 = 4000;
 /// Someone is waiting for the batch that serves a queue this short.
 const SHORT_ENTRIES: u64 = 256;
 /// A queue that holds this much work cannot be served promptly.
@@ -119,7 +117,7 @@ impl Account {
         is_ready: false,
         demand: Demand { lane: Lane::Live, entries: 0 },
         served_ns: 0,
-        entry: Usual::plain(FIRST_ENTRY_NS),
+        entry: Usual::plain(PLAIN_ENTRY_NS),
     };
 
     fn lane_for(&self, Demand { lane, entries }: Demand) -> Lane {
@@ -244,7 +242,7 @@ impl Lanes {
 
     /// How long the thread would take over this many of the source's entries.
     pub fn time_for(&self, source: Source, entries: u64) -> u64 {
-        entries.saturating_mul(self.accounts.get(&source).map_or(FIRST_ENTRY_NS, |account| account.entry.ns))
+        entries.saturating_mul(self.accounts.get(&source).map_or(PLAIN_ENTRY_NS, |account| account.entry.ns))
     }
 
     pub fn is_idle(&self) -> bool {

@@ -262,6 +262,10 @@ impl<'a> Crank<'a> {
         sure(self.host.wake_at_group_end(object.handle));
     }
 
+    pub fn declare_items(&mut self, count: u32) {
+        sure(self.host.declare_items(count));
+    }
+
     /// Has a new object watch `target`.
     pub fn watch(&mut self, target: Ref) {
         let watcher = self.create_with(Task::About(target.id()), &[]);

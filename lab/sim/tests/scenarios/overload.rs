@@ -559,3 +559,35 @@ fn quick_calls_between_slow_ones_do_not_end_shedding() {
 
     assert_eq!(outcome, rejected(Code::QueueFull, Effect::DidNotRun));
 }
+
+/// How many payments begin while a live peer's batches, which write nothing, wait to be taken.
+fn begun_beside_batches(items: u32) -> u64 {
+    let (mut world, [a, b]) = World::with_setup(1, Setup { budget_us: 2000, ..large(Limits::default()) });
+    let (ledger, root) = (world.share_object(b, a), world.introduce(a, b));
+    let batch = world.script(move |vat| {
+        vat.declare_items(items);
+        vat.burn(16_000_000);
+        Finish::DONE
+    });
+    let pay = world.script(move |vat| {
+        vat.burn(1_600_000);
+        let ledger = vat.get(ledger);
+        Finish::with(vat.call(ledger, "reserve", &[], Task::Nothing))
+    });
+    world.crank(b, move |vat| {
+        let root = vat.get(root);
+        (0..200).for_each(|_| _ = vat.notify(root, "batch", &[], batch));
+    });
+    let last = world.send(b, root, "ping", &[], Task::Nothing);
+    while world.outcome(last).is_none() {
+        begin(&mut world, a, pay, 50);
+        world.run_for_ms(10);
+    }
+    world.status(a.kernel).expect("it is running").counters.calls_sent
+}
+
+#[test]
+fn batches_that_declare_their_items_are_not_put_last_though_they_write_nothing() {
+    let [declared, undeclared] = [200, 0].map(begun_beside_batches);
+    assert!(3 * declared < 2 * undeclared, "{declared} calls began before them, against {undeclared}");
+}

@@ -10,7 +10,7 @@
 //!
 //! A crank that misses row after row also runs aside, where it goes on from each miss and does not begin again.
 //!
-//! A *batch* asks the host so often that it would spend its time aside waiting for answers. It gets more fuel on the thread first.
+//! A *batch* declares many items, or asks the host so often that it would spend its time aside waiting for answers. It gets more fuel on the thread first.
 
 use smol_str::SmolStr;
 use vatkeep_abi::{CodeId, End, Progress};
@@ -29,6 +29,8 @@ const LONG_FUEL: u64 = 2_000_000;
 const FUEL_PER_DELIVERED_BYTE: u64 = 16;
 /// A batch burns less than this for each question, which is about what one takes aside on a busy machine.
 const FUEL_PER_QUESTION: u64 = 32_000;
+/// Or this for each item that it declares.
+const FUEL_PER_ITEM: u64 = 256_000;
 const BATCH_FUEL: u64 = 40_000_000;
 /// Each time that a long crank burns this much, one more of its method's runs aside. A short crank takes about as long
 /// there, so a method that is seldom long loses no more than its long cranks cost.
@@ -271,7 +273,8 @@ impl VatStep<'_> {
         let changes =
             draft.map_writes() + draft.acts.len() + draft.handles.iter().filter(|it| it.1.is_some()).count();
         let commits = verdict == Verdict::Commits;
-        let is_batch = verdict != Verdict::Fails && fuel < FUEL_PER_QUESTION * draft.questions as u64;
+        let batch_fuel = FUEL_PER_QUESTION * draft.questions as u64 + FUEL_PER_ITEM * u64::from(draft.items);
+        let is_batch = verdict != Verdict::Fails && fuel < batch_fuel;
         let is_chatty = commits && (changes > MANY_CHANGES || draft.questions > MANY_QUESTIONS);
         let is_starved = commits && draft.questions > SOME_QUESTIONS && draft.starved_us > STARVED_US;
         let (asides, now_us) = (&mut self.runner.asides, self.clock.now.steady_us);

@@ -154,6 +154,8 @@ pub(super) struct Draft {
     pub bytes: usize,
     /// Roughly, its calls to the host. A look-up counts as two, and the next entry of a walk as none.
     pub questions: usize,
+    /// How many it has [declared](vatkeep_abi::Host::declare_items).
+    pub items: u32,
     pub log_lines: Vec<(Level, String)>,
     /// The handle last found to be of one of the vat's live objects, with that object's ID and class.
     pub last_own: Option<(Handle, ObjectId, u32)>,
@@ -172,7 +174,7 @@ impl Draft {
         hasher: &FixedState,
     ) {
         (self.vat, self.finishing, self.first_new_id) = (vat, cause.is_finishing(), first_new_id);
-        (self.refusal, self.bytes, self.questions) = (None, 0, 0);
+        (self.refusal, self.bytes, self.questions, self.items) = (None, 0, 0, 0);
         (self.queued_in_outboxes, self.last_own) = (Load::default(), None);
         self.is_upgrade = matches!(cause, Cause::Upgrade { .. });
         self.maps.hasher = hasher.clone();

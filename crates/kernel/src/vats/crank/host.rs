@@ -380,6 +380,11 @@ impl<G: Ground> Host for Crank<'_, G> {
         Ok(())
     }
 
+    fn declare_items(&mut self, count: u32) -> Result<(), Fault> {
+        self.draft.items = self.draft.items.saturating_add(count);
+        Ok(())
+    }
+
     fn grant(&mut self, name: &str, object: Option<Handle>) -> Result<(), Fault> {
         self.charge_name(name)?;
         let object = object.map(|handle| self.own(handle)).transpose()?;

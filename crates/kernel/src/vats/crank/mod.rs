@@ -370,7 +370,7 @@ impl VatStep<'_> {
         // Even if it is rolled back, which may be for want of one of these.
         draft.seen_pending.iter().for_each(|id| self.want_outcome(*id));
         let ran_away = is_out_of_fuel || is_out_of_memory || draft.bytes > self.limits.crank_bytes;
-        let extra_calls = if concluded.is_ok() { extra_calls(draft.map_writes()) } else { 0 };
+        let extra_calls = if concluded.is_ok() { extra_calls(draft.items, draft.map_writes()) } else { 0 };
         self.charge_crank(vat, cost_ns, extra_calls, ran_away);
         if let Cause::Call { .. } = cause {
             self.vats.extra_calls_answered += extra_calls;
@@ -390,6 +390,7 @@ impl VatStep<'_> {
                     self.runner.wakings.note(vat, label, fuel);
                 }
                 let surcharge = match &ending {
+                    Ending::Wait { .. } if draft.items > 0 => surcharge::of_batch(cost_ns),
                     Ending::Wait { label, .. } => {
                         let rows = surcharge::rows_of_others(&draft, cause);
                         self.runner.wakings.entries(vat, id, label, fuel, rows)

@@ -1,4 +1,6 @@
-//! Estimating what a waiting call will cost to finish, in entries of an outbox. Fuel is the same in any language.
+//! Estimating what a waiting call will cost to finish, in entries of an outbox.
+//!
+//! A crank that declares its items goes by the time that it took. Any other goes by its fuel and its writes.
 
 use std::collections::BTreeSet;
 
@@ -8,6 +10,7 @@ use vatkeep_abi::CodeId;
 use super::{Cause, draft::Draft};
 use crate::{
     Lookup,
+    load::tuning::PLAIN_ENTRY_NS,
     mail::ToPairs,
     policy::Queue,
     state::VatId,
@@ -70,6 +73,11 @@ impl Wakings {
         let uncharged_fuel = waking_fuel.saturating_sub(PLAIN_FUEL + MOST_SEQUELS * FUEL_PER_SEQUEL);
         sequels.max(rows * ENTRIES_PER_ROW) + uncharged_fuel.saturating_mul(WAKINGS) / FUEL_PER_ENTRY
     }
+}
+
+/// Each answer to a batch sets off about the work that sent it.
+pub(super) fn of_batch(cost_ns: u64) -> u64 {
+    WAKINGS * cost_ns / PLAIN_ENTRY_NS
 }
 
 /// How many calls besides its own the crank's messages are taken to be for.
