@@ -66,6 +66,9 @@ pub struct NodeInfo {
     /// The name, ports and TLS files that the process began with, which only a restart changes.
     #[serde(default)]
     pub started_as: Option<String>,
+    /// While a backup is being made: how much is done, and the time left, in words.
+    #[serde(default)]
+    pub backup: Option<String>,
 }
 
 /// A kernel's copies, as one of them sees them.
@@ -106,6 +109,9 @@ pub struct CopyInfo {
     pub trouble: Option<String>,
     /// Committed entries that it has not acknowledged. Only the leader knows.
     pub behind: Option<u64>,
+    /// While it is sent a checkpoint: how much it has, and the time left, in words.
+    #[serde(default)]
+    pub filling: Option<String>,
     /// The kernel's keys that it would admit after a restart, if it is another copy and has said.
     #[serde(default)]
     pub saved_keys: Option<Vec<String>>,

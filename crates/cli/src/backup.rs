@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use tokio::runtime::Handle;
 use vatkeep_api::admin::{AdminAnswer, AdminRequest};
-use vatkeep_client::node::NodeCommand;
+use vatkeep_client::node::{NodeAnswer, NodeCommand, NodeInfo};
 use vatkeep_client::{Admin, Code, Exchange};
 
 use crate::console::Console;
@@ -22,7 +22,10 @@ pub async fn run(global: &Global, to: &Path, consent: Consent) -> Result<()> {
         "a backup is not text; send it to a file or a pipe"
     );
     let admin = Console::open(global).await?.admin;
-    let copying = async || "still copying the store".into();
+    let copying = async || match admin.node(NodeCommand::Info).await {
+        Ok(NodeAnswer::Info(NodeInfo { backup: Some(progress), .. })) => progress,
+        _ => "still copying the store".into(),
+    };
     match admin.begin(&AdminRequest::Backup).await {
         Ok((first, rest)) => with_progress(receive(first, rest, to), copying).await?,
         // A kernel that has yet to be restarted with this program writes the file itself.

@@ -189,7 +189,10 @@ async fn status(operator: &Operator, wait: bool) -> Result<()> {
             .flat_map(|info| info.copies)
             .filter(|it| !(it.sound && it.voter));
         copies
-            .map(|it| format!("copy {} is {} entries behind", it.number, or_dash(it.behind)))
+            .map(|it| match it.filling {
+                Some(progress) => format!("copy {} is being filled: {progress}", it.number),
+                None => format!("copy {} is {} entries behind", it.number, or_dash(it.behind)),
+            })
             .collect::<Vec<_>>()
             .join("; ")
     };
@@ -203,6 +206,7 @@ async fn status(operator: &Operator, wait: bool) -> Result<()> {
         let state = match copy {
             CopyInfo { reachable: false, .. } => "out of reach",
             CopyInfo { trouble: Some(trouble), .. } => trouble,
+            CopyInfo { filling: Some(progress), .. } => &format!("being filled: {progress}"),
             CopyInfo { sound: false, .. } => "rejoining",
             _ if info.leader == Some(copy.number) => "leader",
             _ => "follower",

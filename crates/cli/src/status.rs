@@ -15,6 +15,11 @@ pub async fn status(operator: &Console) -> Result<()> {
     let mut lines =
         vec![("kernel", format!("{} ({})", node.name, node.id)), ("clients", node.client_address.clone())];
     lines.extend(node.copies.iter().map(|info| ("copy", crate::copies::role(info))));
+    let copies = node.copies.iter().flat_map(|info| &info.copies);
+    lines.extend(
+        copies.filter_map(|it| Some(("refill", format!("copy {}: {}", it.number, it.filling.as_ref()?)))),
+    );
+    lines.extend(node.backup.clone().map(|progress| ("backup", progress)));
     let leading = survey.leader.as_deref().unwrap_or(&survey);
     lines.extend(leading.kernel.iter().flat_map(|status| describe(status, &leading.peers)));
     let verdict = survey.verdict("Nothing is stuck.");

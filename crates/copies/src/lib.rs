@@ -8,6 +8,7 @@
 //! all that a copy said before it restarted, and `rejoin` keeps it from acting on what it may have forgotten.
 //! `forks` drops it for memory too.
 
+mod arrival;
 mod core;
 mod forks;
 mod internals;

@@ -13,6 +13,7 @@ use vatkeep_store::Position;
 
 use crate::{
     Trouble,
+    arrival::Arrival,
     core::BEATS_PER_TICK,
     measures::{Delays, Losses, Times},
     message::{Body, Envelope, Lineage, Outlook, Past, Pledge, Report, Stamp, Standing, VERSION, Vitals},
@@ -45,6 +46,8 @@ pub(crate) struct Link {
     pub holds: Option<Lineage>,
     pub is_original: bool,
     pub is_empty: bool,
+    /// The index of the oldest checkpoint that it has some rows of. This too is from any session.
+    pub filled_from: Option<u64>,
     /// What had been committed when it was last out of reach.
     pub missed_index: u64,
     /// Its log is of another lineage.
@@ -155,6 +158,10 @@ impl Link {
 
     pub fn past(&self) -> Option<Past> {
         self.report.as_ref()?.past
+    }
+
+    pub fn arrival(&self) -> Option<&Arrival> {
+        self.report.as_ref()?.arrival.as_ref()
     }
 
     pub fn has_stayed_up(&self) -> bool {

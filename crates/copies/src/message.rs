@@ -11,10 +11,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Age, Entry, Position};
+use vatkeep_store::{Age, Entry, Position, Share};
 
 use crate::{
-    Trouble, encode,
+    Trouble,
+    arrival::Arrival,
+    encode,
     forks::Proof,
     members::Pairing,
     raft_log::{from_raft, to_raft},
@@ -39,7 +41,9 @@ impl Envelope {
     pub fn encode(&self) -> Bytes {
         let exchanges = (self.stamp.exchanges, self.echo.exchanges);
         match &self.body {
-            Body::Report(report) => encode(&(self, report.outlook, report.extras, report.past, exchanges)),
+            Body::Report(report) => {
+                encode(&(self, report.outlook, report.extras, report.past, &report.arrival, exchanges))
+            }
             Body::Raft(message) => encode(&(self, message.proof, exchanges)),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
                 encode(&(self, digest, exchanges))
@@ -52,8 +56,8 @@ impl Envelope {
         let (mut envelope, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         match &mut envelope.body {
             Body::Report(report) => {
-                (report.outlook, report.extras, report.past) =
-                    (take(&mut rest), take(&mut rest), take(&mut rest))
+                (report.outlook, report.extras, report.past, report.arrival) =
+                    (take(&mut rest), take(&mut rest), take(&mut rest), take(&mut rest))
             }
             Body::Raft(message) => message.proof = take(&mut rest),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => *digest = take(&mut rest),
@@ -202,6 +206,9 @@ pub(crate) struct Report {
     /// It follows those. A copy of 0.7 sends none.
     #[serde(skip)]
     pub past: Option<Past>,
+    /// And so does this.
+    #[serde(skip)]
+    pub arrival: Option<Arrival>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -344,6 +351,23 @@ pub(crate) enum Content {
         #[serde(skip)]
         digest: u64,
     },
+    /// The first piece, and the others but the last, for a copy that is not of 0.7.
+    Start {
+        origin: Origin,
+        from: Bytes,
+    },
+    Part {
+        rows: Bytes,
+        share: Share,
+    },
+}
+
+/// A checkpoint, but for its rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub position: Position,
+    pub digest: u64,
+    pub members: Bytes,
 }
 
 /// The fields of Raft's messages that we use.

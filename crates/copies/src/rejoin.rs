@@ -196,6 +196,16 @@ impl Rejoin {
         self.partner(own).is_some_and(|(_, report)| report.is_intact() || self.ticks >= LAST_COPY_TICKS)
     }
 
+    /// No change leaves one voter, so this copy has never been one. Nor will it be until every newcomer is ready.
+    fn is_joining_the_only_voter(&self, own: &Own) -> bool {
+        let is_alone =
+            |copy: u64, it: &Report| it.vitals.leads && it.is_intact() && it.vitals.voters == [copy].into();
+        let is_sole =
+            |(&copy, heard): (_, &Heard)| is_alone(copy, &heard.latest) && heard.latest.last.index > 0;
+        own.voters.iter().all(|voter| self.heard.get_key_value(voter).is_some_and(is_sole))
+            && self.heard.iter().any(is_sole)
+    }
+
     /// One of four takes its floor from the other two if the third has gone, perhaps with entries that only it had.
     pub fn tick(&mut self, is_heard_within: impl Fn(u64, u64) -> bool) {
         self.ticks += 1;
@@ -224,7 +234,9 @@ impl Rejoin {
     }
 
     pub fn unheard(&self, own: &Own) -> Vec<u64> {
-        let has_heard_enough = self.has_heard_enough_of_four(own) || self.has_heard_enough_of_pair(own);
+        let has_heard_enough = self.has_heard_enough_of_four(own)
+            || self.has_heard_enough_of_pair(own)
+            || self.is_joining_the_only_voter(own);
         let waits = self.phase == Phase::Listening && !self.overridden && !has_heard_enough;
         let unheard = |copy: &u64| waits && !self.heard.contains_key(copy);
         self.others(own).into_iter().filter(unheard).collect()

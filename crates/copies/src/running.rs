@@ -37,6 +37,7 @@ use vatkeep_store::{Error, Kind, Position, Result, Store};
 use self::freshness::Freshness;
 pub(crate) use self::lineage::Held;
 use crate::{
+    arrival::Receiving,
     core::{BEATS_PER_TICK, Context, Rest},
     encode,
     forks::Followed,
@@ -50,7 +51,7 @@ use crate::{
     rejoin::{Phase, Rejoin},
     service::Restraint,
     tickets::Tickets,
-    transfer::{Receiving, Sending},
+    transfer::Sending,
 };
 
 const HEARTBEAT_TICKS: usize = 2;
@@ -184,6 +185,7 @@ impl Running {
         let history = History::read(&store, lineage.map(|lineage| lineage.founder))?;
         let ballot = Ballot { term: saved.term.max(store.last().term), ..saved };
         let freshness = Freshness::unknown(store.last().index, context.now_us);
+        let receiving = Receiving::recall(&store)?;
         let mut running = Self {
             node: new_node(store, ballot, &history, context),
             saved,
@@ -214,7 +216,7 @@ impl Running {
             laggards: BTreeMap::new(),
             flows: BTreeMap::new(),
             transfers_begun: 0,
-            receiving: Receiving::default(),
+            receiving,
             keep_from: u64::MAX,
             committed_at_last_tick: 0,
             commits: Commits::default(),
@@ -362,7 +364,7 @@ impl Running {
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
         }
-        let may_join = !self.has_joined() && !self.awaits_filling();
+        let may_join = !self.has_joined() && !self.awaits_filling() && !self.is_half_filled();
         if may_join && self.rejoin.note_durable(self.position(self.node.raft.raft_log.persisted)) {
             context.note(format!("rejoined at entry {}", self.store().last().index));
             if self.node.raft.leader_id == raft::INVALID_ID {
@@ -417,6 +419,7 @@ impl Running {
         let has_entries = !ready.entries().is_empty();
         if has_entries {
             self.mark += 1;
+            self.receiving.give_up(&self.node.store().store);
             context.refusal = Default::default();
         }
         if let Some(tickets) = &mut self.tickets {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use vatkeep_store::Error;
+use vatkeep_store::{Error, Progress};
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -90,6 +90,7 @@ impl Status {
             trouble: (number == self.this).then_some(trouble),
             has_archive: None,
             behind: None,
+            filling: None,
         };
         self.copies = numbers.iter().map(describe).collect();
         (self.role, self.leader, self.alarm) = (Role::Down, None, Some(alarm));
@@ -120,4 +121,6 @@ pub struct CopyStatus {
     pub has_archive: Option<bool>,
     /// Committed entries that it has not acknowledged. Only the leader knows.
     pub behind: Option<u64>,
+    /// While it is sent a checkpoint.
+    pub filling: Option<Progress>,
 }

@@ -1,26 +1,28 @@
 //! Streams a checkpoint to a copy that the log can no longer serve, with a few pieces in memory at either end.
 //!
-//! The receiver takes only the next piece, and its store is unchanged until the last. A sender that hears no
+//! The [receiver](crate::arrival) takes only the next piece. A sender that hears no
 //! progress asks, and sends its window again only if the answer shows a loss: the link may only be slow.
 
 use std::collections::VecDeque;
 
-use vatkeep_store::{Result, Snapshot, Store};
+use bytes::Bytes;
+use vatkeep_store::{Result, Snapshot};
 
-use crate::message::{Body, Content, Piece, Question, TransferId};
+use crate::message::{Body, Content, Origin, Piece, Question, TransferId};
 
 const WINDOW_PIECES: usize = 8;
 /// While they take the link from no traffic.
 const HURRIED_WINDOW_PIECES: usize = 32;
 const ASK_TICKS: u64 = 10;
-/// A receiver gives up after this long with no sign of the sender.
-const PATIENCE_TICKS: u64 = 200;
 /// A sender gives up on one piece after this long. The last waits for a sync of the whole checkpoint.
 const PIECE_TICKS: u64 = 2400;
 
 pub(crate) struct Sending {
     pub id: TransferId,
+    /// The receiver will need the log after this.
     pub index: u64,
+    /// It is not of 0.7.
+    is_current: bool,
     /// `None` while a piece is being read, and after the last.
     snapshot: Option<Snapshot>,
     ended: bool,
@@ -40,6 +42,7 @@ impl Sending {
         Self {
             id,
             index,
+            is_current: false,
             snapshot: Some(snapshot),
             ended: false,
             is_hurried: false,
@@ -49,6 +52,17 @@ impl Sending {
             has_asked: false,
             idle_ticks: 0,
         }
+    }
+
+    /// Returns the first piece for a copy that is not of 0.7. It may have the rows before a key, as of `index` or later.
+    pub fn start(&mut self, has: Option<(Bytes, u64)>) -> Piece {
+        let snapshot = self.snapshot.as_mut().expect("nothing has been read");
+        let (from, index) = has.unwrap_or((Bytes::new(), u64::MAX));
+        snapshot.skip_to(from.to_vec());
+        let origin =
+            Origin { position: snapshot.position(), digest: snapshot.digest(), members: snapshot.members() };
+        (self.index, self.is_current) = (self.index.min(index), true);
+        self.push(Content::Start { origin, from })
     }
 
     pub fn wants_piece(&self) -> bool {
@@ -64,7 +78,15 @@ impl Sending {
 
     pub fn lend(&mut self, copy: u64, piece_bytes: usize) -> Option<Reading> {
         let snapshot = self.snapshot.take()?;
-        Some(Reading { copy, id: self.id, snapshot, piece_bytes, rows: None, is_hurried: false })
+        Some(Reading {
+            copy,
+            id: self.id,
+            snapshot,
+            piece_bytes,
+            is_current: self.is_current,
+            rows: None,
+            is_hurried: false,
+        })
     }
 
     /// Takes back what was lent, and returns the piece that was read.
@@ -75,8 +97,12 @@ impl Sending {
             members: snapshot.members(),
             digest: snapshot.digest(),
         };
-        let content = rows.map_or_else(end, |rows| Content::Rows(rows.into()));
+        let content = rows.unwrap_or_else(end);
         self.snapshot = (!self.ended).then_some(snapshot);
+        self.push(content)
+    }
+
+    fn push(&mut self, content: Content) -> Piece {
         let piece = Piece { transfer: self.id, number: self.next_number, content };
         self.next_number += 1;
         self.window.push_back((piece.clone(), self.sent));
@@ -135,7 +161,8 @@ pub(crate) struct Reading {
     snapshot: Snapshot,
     piece_bytes: usize,
     pub is_hurried: bool,
-    rows: Option<Vec<u8>>,
+    is_current: bool,
+    rows: Option<Content>,
 }
 
 impl Reading {
@@ -143,61 +170,10 @@ impl Reading {
         if self.is_hurried {
             self.snapshot.read_ahead(self.piece_bytes)?;
         }
-        self.rows = self.snapshot.next_chunk(self.piece_bytes)?;
+        self.rows = match self.snapshot.next_chunk(self.piece_bytes)?.map(Bytes::from) {
+            Some(rows) if self.is_current => Some(Content::Part { rows, share: self.snapshot.share()? }),
+            rows => rows.map(Content::Rows),
+        };
         Ok(())
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Receiving {
-    id: TransferId,
-    next: u64,
-    open: bool,
-    idle_ticks: u64,
-}
-
-impl Receiving {
-    /// Returns whether the piece was the next one. The caller acts on the last.
-    pub fn take(&mut self, store: &Store, piece: &Piece) -> Result<bool> {
-        if piece.transfer > self.id && piece.number == 0 {
-            store.begin_install()?;
-            *self = Self { id: piece.transfer, open: true, ..Self::default() };
-        }
-        if !self.open || (piece.transfer, piece.number) != (self.id, self.next) {
-            return Ok(false);
-        }
-        match &piece.content {
-            Content::Rows(rows) => store.install_chunk(rows)?,
-            Content::End { .. } => self.open = false,
-        }
-        (self.next, self.idle_ticks) = (self.next + 1, 0);
-        Ok(true)
-    }
-
-    pub fn progress(&self) -> (TransferId, u64) {
-        (self.id, self.next)
-    }
-
-    /// For the sender's question. A transfer whose first piece has yet to come is wanted too.
-    pub fn wants(&mut self, transfer: TransferId) -> bool {
-        self.note_life();
-        transfer > self.id || (transfer == self.id && self.open)
-    }
-
-    pub fn note_life(&mut self) {
-        self.idle_ticks = 0;
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.open
-    }
-
-    /// Gives up on a leader that has gone, so that the store can checkpoint again.
-    pub fn tick(&mut self, store: &Store, term: u64) {
-        self.idle_ticks += 1;
-        if self.open && (self.id.0 != term || self.idle_ticks > PATIENCE_TICKS) {
-            store.cancel_install();
-            self.open = false;
-        }
     }
 }

@@ -122,7 +122,10 @@ impl Shared {
                 }
             }
         }
-        keys::seal(&recipients, to, |to| store.backup(to))
+        let show = |progress| lock(&self.figures).backup = progress;
+        let made = keys::seal(&recipients, to, |to| store.backup_with(to, |progress| show(Some(progress))));
+        show(None);
+        made
     }
 
     pub async fn send_backup(

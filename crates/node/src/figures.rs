@@ -29,6 +29,7 @@ pub(crate) struct Figures {
     pub links: Counters,
     pub store: Option<Store>,
     pub copies: Weak<Copies>,
+    pub backup: Option<vatkeep_store::Progress>,
 }
 
 impl Figures {

@@ -182,6 +182,7 @@ pub(crate) fn describe(shared: &Shared, status: vatkeep_copies::Status) -> Copie
         sound: copy.sound,
         trouble: copy.trouble.map(|trouble| trouble.to_string()),
         behind: copy.behind,
+        filling: copy.filling.map(|it| it.to_string()),
         saved_keys: shared
             .roster
             .saved_keys(copy.number)

@@ -95,6 +95,7 @@ impl View<'_> {
             client_address: config.client_url(),
             started_as: Some(config.name_and_ports()),
             alarms,
+            backup: lock(&self.shared.figures).backup.map(|it| it.to_string()),
             archive_lag_ms: archive.lag.map(|lag| lag.as_micros().div_ceil(1000) as u64),
             copies: copies.map(|status| describe(self.shared, status)),
         }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk, Error, Options, Restoring, Result, Store, Tail,
+    Disk, Error, Options, Progress, Restoring, Result, Share, Store, Tail,
     pace::{PIECE_BYTES, Turns},
     sum::xxh3_64_with_seed,
 };
@@ -37,7 +37,14 @@ enum Part {
 impl Store {
     /// Writes all that is committed, while the store goes on being used. Returns the backup's size. It holds the
     /// kernel's secrets, and the caller syncs it.
-    pub fn backup(&self, mut to: impl Write) -> Result<u64> {
+    pub fn backup(&self, to: impl Write) -> Result<u64> {
+        self.backup_with(to, |_| {})
+    }
+
+    pub fn backup_with(&self, mut to: impl Write, mut show: impl FnMut(Progress)) -> Result<u64> {
+        if !self.is_whole() {
+            return Err(Error::NotWhole);
+        }
         let (mut snapshot, entries) = self.snapshot_and_log();
         // Entries hold their segments, and a backup can take hours. There are only a few epochs of them.
         let mut tail = Tail(entries).collect::<Result<Vec<_>>>()?;
@@ -59,7 +66,9 @@ impl Store {
             std::thread::sleep(turns.delay(self.last().index, Instant::now()));
             io::Result::Ok(turns.is_log_idle())
         };
+        let began = Instant::now();
         while let Some(chunk) = snapshot.next_chunk(PIECE_BYTES)? {
+            show(Progress::since(Share::default(), snapshot.share()?, began.elapsed().as_micros() as u64));
             let is_log_idle = write(Part::Rows(chunk.into()))?;
             if is_log_idle {
                 snapshot.read_ahead(PIECE_BYTES)?;
@@ -77,6 +86,11 @@ impl Store {
     /// brought back: it may lack the newest records, which its peers will notice when it is restored.
     pub fn backup_stopped(disk: Arc<dyn Disk>, options: Options, to: impl Write) -> Result<u64> {
         let store = Self::open(disk, options)?;
+        // It was being filled, and its log may have all that its rows need.
+        if store.whole_from() <= store.last().index {
+            store.commit(store.whole_from());
+            while !store.is_whole() && store.maintain()? {}
+        }
         store.commit(store.last().index);
         store.backup(to)
     }

@@ -21,6 +21,7 @@ mod pace;
 mod reach;
 mod reserve;
 mod runtime;
+mod share;
 mod store;
 mod sum;
 mod tree;
@@ -37,6 +38,7 @@ pub use disk::{Disk, File, Identity, PacedFile, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
 pub use pace::Turns;
 pub use runtime::{Append, DueSync, Event, Events, Solo, Tenure, spawn};
+pub use share::{Progress, Share};
 pub use store::{Lineage, Restoring, Snapshot, Stats, Store, set_archived, stamp};
 pub use tree::{Miss, Reader, SharedView};
 
@@ -62,6 +64,8 @@ pub enum Error {
     NotEmpty,
     #[error("the store is one of several copies and may lack what the others saved, so it cannot run alone")]
     OneOfSeveral,
+    #[error("this copy was still being filled; use another, or start it beside them")]
+    NotWhole,
 }
 
 impl Error {

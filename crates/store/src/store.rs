@@ -53,6 +53,8 @@ struct Shared {
     pages: Arc<Pages>,
     upkeep: Mutex<Upkeep>,
     has_merges: AtomicBool,
+    /// A checkpoint is arriving, so the store makes none.
+    is_installing: AtomicBool,
     /// A merge that found the disk full is not tried again until then.
     merge_at_us: AtomicU64,
     /// What a check of the only copy has found.
@@ -129,6 +131,7 @@ impl Store {
             counters: Counters { rows_file_bytes: tree.file_bytes().into(), ..Counters::default() },
             rows: Mutex::new(Rows { tree, net: Net::default(), arriving: None, arrears: 0, deferred: 0 }),
             has_merges: version.has_merges().into(),
+            is_installing: false.into(),
             merge_at_us: 0.into(),
             copied: copied.into(),
             is_outdated: is_outdated.into(),
@@ -222,11 +225,7 @@ impl Store {
     /// Like [`Store::sync`]. If the entries may be confirmed while this is their only copy, a second record of them is synced too.
     pub fn sync_as(&self, is_only_copy: bool) -> Result<u64> {
         self.guard(|| {
-            let is_raised = (self.0.options.may_raise_format)()
-                && self.0.pages.format.swap(FORMAT_VERSION, Relaxed) < FORMAT_VERSION;
-            if self.0.is_outdated.swap(false, Relaxed) || is_raised {
-                self.change_state(|_| {})?;
-            }
+            self.keeps_out_0_7()?;
             let (bytes, has_content) = self.0.log.sync(is_only_copy)?;
             if bytes > 0 {
                 self.0.counters.syncs.fetch_add(1, Relaxed);
@@ -238,6 +237,16 @@ impl Store {
             }
             Ok(self.0.log.durable())
         })
+    }
+
+    /// Raises the store's format if that may now be done. Returns whether it has been.
+    pub fn keeps_out_0_7(&self) -> Result<bool> {
+        let is_raised = (self.0.options.may_raise_format)()
+            && self.0.pages.format.swap(FORMAT_VERSION, Relaxed) < FORMAT_VERSION;
+        if self.0.is_outdated.swap(false, Relaxed) || is_raised {
+            self.change_state(|_| {})?;
+        }
+        Ok(self.0.pages.format.load(Relaxed) >= FORMAT_VERSION)
     }
 
     /// Entries up to `index` will never be replaced, so a checkpoint may cover them.

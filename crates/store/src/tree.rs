@@ -7,6 +7,7 @@
 
 mod ahead;
 mod block;
+mod bookmark;
 mod cache;
 mod change;
 mod check;
@@ -66,6 +67,10 @@ pub(crate) struct Header {
     first_frame: Option<u64>,
     /// Of the log up to `position`.
     pub digest: u64,
+    /// See [`crate::Store::is_whole`].
+    pub whole_from: u64,
+    /// As it was at the opening.
+    bookmark: Option<Pointer>,
 }
 
 /// A published checkpoint. Its pages stay as they are while it is held.
@@ -85,6 +90,7 @@ pub(crate) struct Tree {
     space: Space,
     /// Oldest first.
     retired: Vec<Retired>,
+    bookmark: Option<Pointer>,
 }
 
 /// A version that has been replaced, and may still be read.
@@ -154,6 +160,8 @@ impl Tree {
                     layout: None,
                     first_frame: None,
                     digest: 0,
+                    whole_from: 0,
+                    bookmark: None,
                 };
                 twin.save(crate::SHARED_FORMAT, &header)?;
                 header
@@ -171,8 +179,9 @@ impl Tree {
         // A search costs about as much as surveying a page does.
         let zones = Zones::new(options.merge_bytes / header.page_bytes as usize / REPORTS_PER_SURVEY);
         let pages = Pages::new(file, options.cache_bytes, zones);
+        let bookmark = header.bookmark;
         let latest = Arc::new(Mutex::new(Arc::new(Version { header, number: 0, layout, pages })));
-        Ok(Self { latest, twin, space, retired: Vec::new() })
+        Ok(Self { latest, twin, space, retired: Vec::new(), bookmark })
     }
 
     pub fn version(&self) -> Arc<Version> {
@@ -202,6 +211,7 @@ impl Tree {
 
     /// Frees the pages of versions that are no longer read, and shrinks the file. No draft may exist.
     pub fn tidy(&mut self, pace: &Pace) -> Result<()> {
+        self.drop_bookmark()?;
         if self.retired.iter().any(|retired| retired.version.strong_count() == 0) {
             self.free_unread();
         }
@@ -244,12 +254,17 @@ impl Tree {
 
     /// Starts from no rows.
     pub fn empty_draft(&mut self) -> Result<Draft> {
-        let mut draft = self.draft(Pace::flat_out())?;
-        (draft.root, draft.layout, draft.first_frame) = (None, Layout::default(), None);
+        self.tidy(&Pace::flat_out())?;
+        Ok(self.draft_from_nothing(self.space.clone()))
+    }
+
+    fn draft_from_nothing(&self, space: Space) -> Draft {
+        let mut draft = Draft::new(&self.version(), space, Pace::flat_out());
+        (draft.root, draft.layout, draft.first_frame, draft.whole_from) = (None, Layout::default(), None, 0);
         draft.source.pages.zones.clear();
         draft.source.pages.lend_to_zones();
         draft.freed = self.space_once_unread(&self.space, &[]).used(self.version().header.first_page());
-        Ok(draft)
+        draft
     }
 
     fn space_once_unread(&self, space: &Space, freed: &[Extent]) -> Space {
@@ -289,6 +304,8 @@ impl Tree {
             layout: written_layout,
             first_frame: draft.first_frame,
             digest: draft.digest,
+            whole_from: draft.whole_from,
+            bookmark: None,
         })
     }
 
@@ -301,7 +318,7 @@ impl Tree {
     /// many bytes the draft wrote.
     pub fn publish(&mut self, draft: Draft, header: Header, meanwhile: impl FnOnce()) -> u64 {
         let unused = self.space_once_unread(&self.space, &[]);
-        self.space = draft.space;
+        (self.space, self.bookmark) = (draft.space, None);
         self.space.give([]);
         let (pages, page_bytes) = (self.version().pages.clone(), u64::from(header.page_bytes));
         let mut latest = self.latest.lock();

@@ -29,7 +29,7 @@ pub(crate) struct Saved {
 impl Saved {
     /// The last fields, which earlier formats lack, read as `None` or zero.
     pub fn decode<T: DeserializeOwned>(&self) -> Result<T> {
-        postcard::from_bytes(&[&self.body[..], &[0, 0, 0]].concat()).map_err(|_| damaged(self.name))
+        postcard::from_bytes(&[&self.body[..], &[0; 5]].concat()).map_err(|_| damaged(self.name))
     }
 }
 

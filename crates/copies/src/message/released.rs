@@ -44,6 +44,7 @@ fn report(trouble: Trouble) -> Body {
         outlook: None,
         extras: None,
         past: None,
+        arrival: None,
     }))
 }
 

@@ -10,7 +10,9 @@ use crate::{
     internals::Internals,
     link::{Link, Verdict},
     members::Members,
-    message::{Body, Content, Envelope, Lineage, Piece, RaftMessage, Report, Standing, VERSION, Vitals},
+    message::{
+        Body, Content, Envelope, Lineage, Origin, Piece, RaftMessage, Report, Standing, VERSION, Vitals,
+    },
     rejoin::{Own, Phase},
 };
 
@@ -199,6 +201,7 @@ impl Running {
             link.note_log(&report);
         }
         (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
+        link.filled_from = report.arrival.as_ref().map(|it| it.oldest.position.index);
         (link.committed_index, link.report) = (report.committed.index, Some(report));
         context.has_stayed_up |= link.has_stayed_up() && self.rejoin.phase == Phase::Joined;
         // It lends more at each report, and reports at each tick until it has joined.
@@ -286,8 +289,8 @@ impl Running {
         self.node
             .abstain_in(self.node.raft.term.max(findings.term).max(self.pledged_term) + u64::from(deposes));
         self.rejoin.catch_up(findings.floor, self.lineage);
-        if self.doubts_history(context) {
-            // Whoever it votes for must know.
+        if self.doubts_history(context) || self.receiving.arrival().is_some() {
+            // Whoever it votes for, or is filled by, must know.
             self.report_to_all(context);
         }
         Ok(())
@@ -313,23 +316,28 @@ impl Running {
         if !self.is_following_in(piece.transfer.0) {
             return Ok(());
         }
-        if self.receiving.take(&store, piece)?
-            && let Content::End { position, members, digest } = &piece.content
-        {
+        let is_taken = self.receiving.take(&store, piece, self.lineage, context)?;
+        if is_taken && let Content::End { position, members, digest } = piece.content.clone() {
+            let (Origin { position, digest, members }, whole_from) =
+                self.receiving.end(Origin { position, digest, members });
             // If the log already reaches that far, the entries after it may have been acknowledged, and must stay.
-            let is_guarded = !members.is_empty() && Members::decode(members)?.guard.is_some();
-            let is_rival = is_guarded && store.digest_at(position.index) != Some(*digest);
+            let is_guarded = !members.is_empty() && Members::decode(&members)?.guard.is_some();
+            let is_rival = is_guarded && store.digest_at(position.index) != Some(digest);
             if position.index <= raft.raft_log.committed
                 || (store.term_at(position.index) == Some(position.term) && !is_rival)
             {
                 store.cancel_install();
             } else {
-                store.finish_install(*position, *digest, members.clone())?;
+                store.finish_mixed_install(position, digest, members, whole_from)?;
                 self.reload(context)?;
                 context.checkpoints_received += 1;
                 context.refusal = Default::default();
                 context.note(format!("received a checkpoint of the log up to entry {}", position.index));
             }
+        }
+        // The sender goes by the last report, to begin again or to keep its log.
+        if !self.receiving.is_open() && (is_taken || piece.number == 0) {
+            self.report_to(context, from);
         }
         let (transfer, next) = self.receiving.progress();
         self.send(context, from, Body::PieceTaken { transfer, next });

@@ -10,6 +10,7 @@ use raft::{
 use super::{LEASE_TICKS, Running, WINDOW_MESSAGES};
 use crate::{
     Output, Trouble,
+    arrival::Arrival,
     core::Context,
     encode,
     internals::Internals,
@@ -103,7 +104,8 @@ impl Running {
         let is_committed =
             raft.commit_to_current_term() && raft.raft_log.committed == raft.raft_log.last_index();
         // Others are filled from a backup only once a kernel has recorded what it is. That kernel releases nothing.
-        let may_begin = (self.tickets.is_some() || is_committed) && (!is_alone || self.is_backup(context));
+        let may_begin = (self.tickets.is_some() || (is_committed && self.store().is_whole()))
+            && (!is_alone || self.is_backup(context));
         let was_serving = self.tickets.is_some();
         let serves = leads && raft.lead_transferee.is_none() && may_begin;
         if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
@@ -257,7 +259,7 @@ impl Running {
                 return Some(self.sending.get(copy).map_or(progress.matched, |sending| sending.index) + 1);
             }
             // A copy that went away before this one led has acknowledged nothing to it.
-            let has = progress.matched.max(link.committed_index);
+            let has = link.filled_from.unwrap_or(progress.matched.max(link.committed_index));
             let is_of_use = has >= store.log_base().index && store.is_log_smaller_than_checkpoint();
             (is_of_use && !store.is_space_low()).then_some(has + 1)
         });
@@ -280,15 +282,31 @@ impl Running {
     }
 
     pub(super) fn begin_transfer(&mut self, context: &mut Context, copy: u64) {
+        if !self.store().is_whole() {
+            return self.end_transfer(copy, SnapshotStatus::Failure);
+        }
         self.transfers_begun += 1;
-        let id = (self.node.raft.term, self.transfers_begun);
-        let sending = Sending::new(id, self.store().snapshot());
+        let mut sending = Sending::new((self.node.raft.term, self.transfers_begun), self.store().snapshot());
+        let (index, link) = (sending.index, self.links.get(&copy));
+        let arrival = link.and_then(Link::arrival).filter(|arrival| self.can_go_on_from(arrival));
+        let has = arrival.map(|arrival| (arrival.next_key.clone(), arrival.oldest.position.index));
+        let what = if has.is_some() { "the rest of a checkpoint, from one" } else { "a checkpoint" };
+        let first = link.and_then(Link::past).map(|_| sending.start(has));
         if !self.node.await_checkpoint(copy, sending.index) {
             return;
         }
-        context.note(format!("sending copy {copy} a checkpoint of the log up to entry {}", sending.index));
+        context.note(format!("sending copy {copy} {what} of the log up to entry {index}"));
         self.sending.insert(copy, sending);
         self.keep_log(context);
+        first.into_iter().for_each(|piece| self.send(context, copy, Body::Piece(piece)));
+    }
+
+    fn can_go_on_from(&self, Arrival { oldest, next_key, newest_index, .. }: &Arrival) -> bool {
+        let (store, index) = (self.store(), oldest.position.index);
+        !next_key.is_empty()
+            && *newest_index <= self.node.raft.raft_log.committed
+            && store.term_at(index) == Some(oldest.position.term)
+            && store.digest_at(index).is_none_or(|digest| digest == oldest.digest)
     }
 
     /// Whether records are being committed, which the sending of a checkpoint would slow.

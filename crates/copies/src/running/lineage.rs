@@ -63,6 +63,11 @@ impl Running {
         self.store().is_empty() && !self.has_founded
     }
 
+    /// Whether it lacks entries that some of its rows have.
+    pub(super) fn is_half_filled(&self) -> bool {
+        self.node.raft.raft_log.persisted < self.store().whole_from()
+    }
+
     /// Whether a kernel that booted now would have to be told that it starts on a backup.
     pub(super) fn is_backup(&self, context: &Context) -> bool {
         let heard = self.links.values().filter(|link| link.is_reachable(context.tick));

@@ -93,6 +93,7 @@ impl Running {
                 absent: self.absent_voter(context),
                 misses_a_voter: self.misses_a_voter(context),
             }),
+            arrival: self.receiving.arrival().filter(|it| it.lineage == self.lineage).cloned(),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
     }
@@ -134,7 +135,10 @@ impl Running {
                 voter: self.history.current.voters.contains(&number),
                 reachable: is_this || link.is_some_and(|link| link.is_reachable(context.tick)),
                 sound: if is_this {
-                    self.has_joined() && trouble.is_none() && raft.raft_log.persisted >= owed
+                    self.has_joined()
+                        && trouble.is_none()
+                        && raft.raft_log.persisted >= owed
+                        && self.store().is_whole()
                 } else {
                     link.is_some_and(|link| link.is_sound(context.tick) && has_caught_up(link))
                 },
@@ -142,6 +146,10 @@ impl Running {
                 has_archive: match is_this {
                     true => Some(config.has_archive),
                     false => link.and_then(|link| Some(link.report.as_ref()?.extras?.has_archive)),
+                },
+                filling: match is_this {
+                    true => self.receiving.filling(),
+                    false => link.and_then(|link| Some(link.arrival()?.filling)),
                 },
                 behind: raft
                     .prs()

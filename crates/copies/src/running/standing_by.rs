@@ -17,7 +17,11 @@ pub(super) struct StandingBy {
 impl Running {
     /// After a sync, which shows that the disk would answer a read.
     pub fn stand_by(&mut self, context: &mut Context) {
-        if self.standing_by.bytes >= STEP_BYTES && !self.leads() && self.has_joined() {
+        if self.standing_by.bytes >= STEP_BYTES
+            && !self.leads()
+            && self.has_joined()
+            && self.store().is_whole()
+        {
             let store = self.store().clone();
             self.standing_by.bytes = 0;
             self.standing_by.has_begun |= store.stats().log_bytes_held >= LEAST_BYTES;

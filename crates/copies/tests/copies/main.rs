@@ -6,6 +6,7 @@ mod histories;
 mod operating;
 mod pairs;
 mod random;
+mod refilling;
 mod rejoining;
 mod repairing;
 mod resuming;

@@ -16,6 +16,9 @@ use vatkeep_store::{Age, Error, Options, Reader, Result, SimDisk, Store};
 use vatkeep_wire::record::{self, Change};
 
 const STEP_US: u64 = 2000;
+/// Each record makes a row under each of these, which sort before and after the numbered ones, and a later one deletes it.
+const PASSING_PREFIXES: [&[u8]; 2] = [&[0; 9], &[0, 1]];
+const PASSING_RECORDS: usize = 40;
 
 pub struct World {
     pub rng: Rng,
@@ -35,6 +38,8 @@ pub struct World {
     pub is_repetitive: bool,
     /// Added to each record.
     pub padding_bytes: usize,
+    /// From the first record on, or never.
+    pub has_passing_rows: bool,
     /// Times that a copy's clock has been due.
     pub wakings: u64,
     /// Pieces of a checkpoint that would have been followed by a delay.
@@ -116,33 +121,53 @@ impl Kernel {
     pub fn boot(tenure: u64, store: &Store) -> Result<Self> {
         let (reader, tail) = store.recover();
         let mut history = Vec::new();
-        let mut take = |key: &[u8], value: &[u8]| {
+        let mut passing = BTreeSet::new();
+        let mut take = |key: &[u8], value: Option<&[u8]>| {
             if key.starts_with(record::TENURE_PREFIX) {
                 return true;
             }
+            let Some(value) = value.filter(|_| key.len() == 8) else {
+                assert!(
+                    if value.is_some() { passing.insert(key.to_vec()) } else { passing.remove(key) },
+                    "a row is amiss"
+                );
+                return true;
+            };
             assert_eq!(key, (history.len() as u64).to_be_bytes(), "the history has a gap");
             history.push(u64::from_le_bytes(value[..8].try_into().unwrap()));
             true
         };
-        reader.scan(&[], &mut take)?;
+        reader.scan(&[], &mut |key, value| take(key, Some(value)))?;
         for record in tail {
             for change in record::changes(&record?) {
-                let Ok(Change::Create { key, value } | Change::Put { key, value }) = change else {
-                    panic!("a record that no kernel wrote")
+                match change {
+                    Ok(Change::Create { key, value } | Change::Put { key, value }) => take(key, Some(value)),
+                    Ok(Change::Delete { key }) => take(key, None),
+                    _ => panic!("a record that no kernel wrote"),
                 };
-                take(key, value);
             }
         }
+        let expected = (history.len().saturating_sub(PASSING_RECORDS)..history.len()).flat_map(passing_keys);
+        assert!(passing.is_empty() || passing == expected.collect(), "a row was lost, or has come back");
         Ok(Self { tenure, store: store.clone(), reader, history, waiting: VecDeque::new() })
     }
 }
 
 pub fn numbered(number: usize, id: u64) -> Vec<u8> {
-    padded(number, id, 0)
+    padded(number, id, 0, false)
 }
 
-fn padded(number: usize, id: u64, padding_bytes: usize) -> Vec<u8> {
+fn passing_keys(number: usize) -> [Vec<u8>; 2] {
+    PASSING_PREFIXES.map(|prefix| [prefix, &(number as u64).to_be_bytes()].concat())
+}
+
+fn padded(number: usize, id: u64, padding_bytes: usize, has_passing_rows: bool) -> Vec<u8> {
     let mut record = record::Writer::with_capacity(64);
+    if has_passing_rows {
+        passing_keys(number).iter().for_each(|key| record.push(Change::Create { key, value: &[] }));
+        let old = number.checked_sub(PASSING_RECORDS).into_iter().flat_map(passing_keys);
+        old.for_each(|key| record.push(Change::Delete { key: &key }));
+    }
     record.push(Change::Create {
         key: &(number as u64).to_be_bytes(),
         value: &id.to_le_bytes().repeat(4 + padding_bytes / 8),
@@ -165,6 +190,7 @@ impl World {
             is_busy: false,
             is_repetitive: false,
             padding_bytes: 0,
+            has_passing_rows: false,
             wakings: 0,
             slowed_pieces: 0,
             largest_message: 0,
@@ -456,7 +482,10 @@ impl World {
                 let id = if self.is_repetitive { 0 } else { self.rng.u64(..) };
                 kernel.history.push(id);
                 self.written_us.extend((!self.is_repetitive).then_some(((length, id), self.now_us)));
-                core.append(kernel.tenure, padded(kernel.history.len() - 1, id, self.padding_bytes))
+                core.append(
+                    kernel.tenure,
+                    padded(kernel.history.len() - 1, id, self.padding_bytes, self.has_passing_rows),
+                )
             } else {
                 core.barrier(kernel.tenure)
             };

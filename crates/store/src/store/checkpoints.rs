@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-use super::{Store, maintenance::owed_bytes};
+use super::{Store, maintenance::owed_bytes, snapshot::blind};
 use crate::{
     Error, Kind, Options, Position, Result,
     log::{Allowance, Cursor},
@@ -108,6 +108,9 @@ impl Store {
             let entry = entry?;
             position.get_or_insert(entry.position);
             match entry.kind {
+                Kind::Record if entry.position.index <= header.whole_from => {
+                    net.add_earlier(&blind(&entry.data)?, &mut pace)?
+                }
                 Kind::Record => net.add_earlier(&entry.data, &mut pace)?,
                 Kind::Members => _ = members.get_or_insert_with(|| entry.data.to_vec().into()),
             }

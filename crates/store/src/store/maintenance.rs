@@ -104,7 +104,7 @@ impl Store {
     pub fn needs_maintenance(&self) -> bool {
         self.is_space_low()
             || self.0.log.wants_segment()
-            || self.0.log.ready_epochs() > 0
+            || (self.0.log.ready_epochs() > 0 && !self.0.is_installing.load(Relaxed))
             || self.0.has_merges.load(Relaxed)
             || self.0.pages.zones.wants_survey()
             || self.upkeep_due_in_us() == 0

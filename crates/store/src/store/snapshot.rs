@@ -10,12 +10,12 @@ use vatkeep_wire::record::{self, Change};
 
 use super::{Rows, Store};
 use crate::{
-    Error, Position, Result,
+    Error, Position, Result, Share,
     keys::compare,
     log::Entries,
     pace::PIECE_BYTES,
     spawn,
-    tree::{Version, View},
+    tree::{Draft, Tree, Version, View},
 };
 
 /// Each has a thread, which may hold this much.
@@ -49,6 +49,12 @@ impl Snapshot {
     pub fn skip_to(&mut self, key: Vec<u8>) {
         self.next_key = Some(key);
         self.ahead.clear();
+    }
+
+    /// About how much of it has been read.
+    pub fn share(&self) -> Result<Share> {
+        let share = self.next_key.as_ref().map_or(Ok(Share::of(1.0)), |key| self.version.share_before(key));
+        self.store.guard(|| Ok(())).and(share)
     }
 
     /// Where the next chunk would start. `None` after the last.
@@ -115,7 +121,30 @@ fn read_chunk(view: &mut View, from: &[u8], end: Option<&[u8]>, bytes: usize) ->
     Ok((chunk.finish(false), next_key.or(end.map(Into::into))))
 }
 
+/// The record as it must be applied to rows that may already have later changes: it takes no key to be absent.
+pub(super) fn blind(record: &[u8]) -> Result<Bytes> {
+    let mut blind = record::Writer::with_capacity(record.len());
+    for change in record::changes(record) {
+        blind.push(match change.map_err(|_| Error::Damaged("its log has a malformed record".into()))? {
+            Change::Create { key, value } => Change::Put { key, value },
+            change => change,
+        });
+    }
+    Ok(blind.finish(record::ends_epoch(record)).into())
+}
+
 impl Store {
+    /// Unless it is, some of its rows are from later than its checkpoint's position, so they may not be read or sent.
+    /// It becomes so with the checkpoint that covers [`Store::whole_from`].
+    pub fn is_whole(&self) -> bool {
+        let header = &self.0.latest.lock().header;
+        header.position.index >= header.whole_from
+    }
+
+    pub fn whole_from(&self) -> u64 {
+        self.0.latest.lock().header.whole_from
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         Snapshot {
             store: self.clone(),
@@ -138,39 +167,78 @@ impl Store {
     /// [`Store::finish_install`] returns, the store is as it was.
     pub fn begin_install(&self) -> Result<()> {
         let rows = &mut *self.0.rows.lock();
-        rows.arriving = Some(self.guard(|| rows.tree.empty_draft())?);
-        self.0.has_merges.store(false, Relaxed);
+        let draft = self.guard(|| rows.tree.empty_draft())?;
+        self.set_arriving(rows, Some(draft));
         Ok(())
     }
 
-    /// If the disk fills, the space that the install has taken is given back.
-    pub fn install_chunk(&self, chunk: &[u8]) -> Result<()> {
+    fn set_arriving(&self, rows: &mut Rows, draft: Option<Draft>) {
+        self.0.is_installing.store(draft.is_some(), Relaxed);
+        self.0.has_merges.store(draft.is_none() && rows.tree.version().has_merges(), Relaxed);
+        rows.arriving = draft;
+    }
+
+    /// Makes what has arrived durable, with a note of the caller's.
+    pub fn bookmark_install(&self, note: Bytes) -> Result<()> {
+        self.install(|tree, draft| tree.save_bookmark(draft, note))
+    }
+
+    /// Goes on from the last bookmark, if there is one, and returns its note. It must come before any maintenance.
+    pub fn resume_install(&self) -> Result<Option<Bytes>> {
         let rows = &mut *self.0.rows.lock();
-        let draft = rows.arriving.as_mut().expect("an install has begun");
+        let (draft, note) = self.guard(|| rows.tree.bookmarked_draft())?.unzip();
+        self.set_arriving(rows, draft);
+        Ok(note)
+    }
+
+    /// Where the next chunk must start.
+    pub fn next_installed_key(&self) -> Vec<u8> {
+        self.0.rows.lock().arriving.as_ref().map(Draft::next_key).unwrap_or_default()
+    }
+
+    pub fn install_chunk(&self, chunk: &[u8]) -> Result<()> {
+        self.install(|_, draft| draft.extend(chunk))
+    }
+
+    /// If the disk fills, the space that the install has taken is given back.
+    fn install(&self, step: impl FnOnce(&mut Tree, &mut Draft) -> Result<()>) -> Result<()> {
+        let Rows { tree, arriving, .. } = &mut *self.0.rows.lock();
         self.guard(|| {
-            let applied = draft.extend(chunk);
-            if applied.as_ref().is_err_and(Error::is_disk_full) {
+            let done = step(tree, arriving.as_mut().expect("an install has begun"));
+            if done.as_ref().is_err_and(Error::is_disk_full) {
                 let file = &self.0.pages.file;
-                file.truncate(rows.tree.file_bytes().min(file.size()?))?;
+                tree.drop_bookmark()?;
+                file.truncate(tree.file_bytes().min(file.size()?))?;
             }
-            applied
+            done
         })
     }
 
     pub fn cancel_install(&self) {
-        let rows = &mut *self.0.rows.lock();
-        rows.arriving = None;
-        self.0.has_merges.store(rows.tree.version().has_merges(), Relaxed);
+        self.set_arriving(&mut self.0.rows.lock(), None);
     }
 
     /// Atomically replaces the rows and the whole log. Nothing may be appended meanwhile.
     pub fn finish_install(&self, position: Position, digest: u64, members: Bytes) -> Result<()> {
+        self.finish_mixed_install(position, digest, members, 0)
+    }
+
+    /// For rows from several checkpoints, of which this is the oldest. The newest is at `whole_from`.
+    pub fn finish_mixed_install(
+        &self,
+        position: Position,
+        digest: u64,
+        members: Bytes,
+        whole_from: u64,
+    ) -> Result<()> {
         self.guard(|| {
             self.0.log.sync(self.ballot().is_empty())?;
             let Rows { tree, arriving, .. } = &mut *self.0.rows.lock();
             let mut draft = arriving.take().expect("an install has begun");
+            self.0.is_installing.store(false, Relaxed);
             draft.end_extension()?;
-            draft.digest = digest;
+            tree.end_bookmarks(&mut draft);
+            (draft.digest, draft.whole_from) = (digest, whole_from);
             let end = self.0.log.end();
             self.publish(tree, draft, position, end, members, || self.0.log.restart(position, digest, end))
         })

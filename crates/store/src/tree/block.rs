@@ -212,13 +212,14 @@ impl Block {
 }
 
 /// Rows waiting to be packed into blocks of one level.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Packer {
     /// Each row's whole key, then its value.
     bytes: Vec<u8>,
     rows: Vec<Packed>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Packed {
     start: usize,
     key_end: usize,

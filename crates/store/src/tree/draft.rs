@@ -38,6 +38,7 @@ pub(crate) struct Draft {
     /// `None` if its rows do not come from this store's log.
     pub first_frame: Option<u64>,
     pub digest: u64,
+    pub whole_from: u64,
     /// Pages that older versions use and this one does not.
     pub(super) freed: Vec<Extent>,
     pub(super) written_bytes: u64,
@@ -70,6 +71,9 @@ pub(crate) struct Draft {
     gathered_offset: u64,
 }
 
+/// What [`Draft::extend`] has yet to write, and where it has got to.
+pub(super) type Extension = (Vec<Packer>, Vec<u8>, Option<Vec<u8>>);
+
 #[derive(Clone, Copy)]
 pub(super) struct Step {
     pub bytes: usize,
@@ -84,6 +88,7 @@ impl Draft {
             layout: version.layout.clone(),
             space,
             digest: version.header.digest,
+            whole_from: version.header.whole_from,
             first_frame: Some(version.header.first_frame()),
             freed: Vec::new(),
             written_bytes: 0,
@@ -162,6 +167,19 @@ impl Draft {
         }
         self.extended_to = last.map(Into::into).or(self.extended_to.take());
         self.flush()
+    }
+
+    /// The least key that [`Draft::extend`] would take.
+    pub fn next_key(&self) -> Vec<u8> {
+        self.extended_to.as_ref().map(|last| [last, &[0][..]].concat()).unwrap_or_default()
+    }
+
+    pub(super) fn extension(&self) -> Extension {
+        (self.levels.clone(), self.last_key.clone(), self.extended_to.clone())
+    }
+
+    pub(super) fn go_on_from(&mut self, extension: Extension) {
+        (self.levels, self.last_key, self.extended_to) = extension;
     }
 
     /// After the last [`Draft::extend`].

@@ -7,13 +7,22 @@ use super::{
     cursor::Path,
     source::{Mode, Source},
 };
-use crate::{Result, keys::table};
+use crate::{Result, Share, keys::table};
 
 /// The tree and each run are marked at every so many leaves, and a range passes this many marks in all.
 const LEAVES_PER_MARK: usize = 8;
 const MARKS: usize = 32;
 
 impl Version {
+    /// About how much of the tree comes before this key. Runs are left out.
+    pub fn share_before(&self, key: &[u8]) -> Result<Share> {
+        let Some(root) = self.header.root else { return Ok(Share::default()) };
+        let path =
+            Path::find(&Source { pages: self.pages.clone(), mode: Mode::Bulk }, root, key, Keep::Never)?;
+        let steps = path.above.iter().rev();
+        Ok(Share::of(steps.fold(0.0, |within, (block, nth)| (*nth as f64 + within) / block.count() as f64)))
+    }
+
     /// Where the range that starts at `from` ends. `None` if the rest is shorter than that.
     pub fn end_of_range(&self, from: &[u8]) -> Result<Option<Vec<u8>>> {
         let source = Source { pages: self.pages.clone(), mode: Mode::Bulk };
