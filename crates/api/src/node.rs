@@ -38,6 +38,7 @@ pub enum NodeCommand {
 
 #[derive(Clone, PartialEq, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "one answer is made at a time")]
 pub enum NodeAnswer {
     Done,
     Info(NodeInfo),

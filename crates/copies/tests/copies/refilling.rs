@@ -30,6 +30,16 @@ fn count_notes(world: &World, text: &str) -> usize {
 
 /// The world checks every row that its kernel boots on.
 fn make_it_lead(world: &mut World, copy: u64) {
+    // So its first checkpoint nets entries that its later rows have with some that they lack.
+    world.machine(copy).checkpoints_hang = true;
+    world.cuts.clear();
+    (1..=3).for_each(|copy| _ = world.machine(copy).core.is_none().then(|| world.start(copy)));
+    for _ in 0..16 {
+        world.run_ms(500);
+        let leader = world.leader().max(1);
+        world.machine(leader).core.iter_mut().for_each(|core| _ = core.hand_over(Some(copy)));
+    }
+    world.machine(copy).checkpoints_hang = false;
     world.heal();
     while world.leader() != copy {
         let leader = world.leader();
