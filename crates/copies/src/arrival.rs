@@ -46,8 +46,8 @@ impl Receiving {
     /// For a store that has just been opened.
     pub fn recall(store: &Store) -> Result<Self> {
         let note = store.resume_install()?;
-        let mut receiving = Self::default();
-        receiving.arrival = note.and_then(|note| postcard::from_bytes(&note).ok());
+        let arrival = note.and_then(|note| postcard::from_bytes(&note).ok());
+        let mut receiving = Self { arrival, ..Self::default() };
         if receiving.arrival.is_none() {
             store.cancel_install();
         }
