@@ -319,6 +319,8 @@ impl Shared {
         let mut lines = Vec::new();
         loop {
             self.has_unsent.notified().await;
+            // Tokio runs a task next that has just been woken, which would make a packet of each request.
+            tokio::task::yield_now().await;
             mem::swap(&mut lines, &mut self.state().unsent);
             if let Err(error) = async { socket.write_all(&lines).await.and(socket.flush().await) }.await {
                 return error.to_string();

@@ -111,7 +111,11 @@ enum Benchmark {
 
 /// Kernels run as `kernel DIR` subcommands of the running program.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    // The kernels need the other cores, and a load that is spread over idle threads spends its time in waking them.
+    let is_saturating = matches!(args.benchmark, Benchmark::Settle(_) | Benchmark::Pay(_));
+    let threads =
+        if is_saturating { (std::thread::available_parallelism()?.get() / 4).clamp(1, 4) } else { 4 };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let mut report = Report::default();
     let (rig, out) = (&args.rig, &mut report);
     let outcome = runtime.block_on(async {
