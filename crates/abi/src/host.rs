@@ -202,6 +202,20 @@ pub trait Host {
     fn fulfil(&mut self, resolver: Handle, value: Value<'_>) -> Result<bool, Fault>;
     /// Rejects as [`Code::Threw`]. Returns false if it is too late.
     fn reject(&mut self, resolver: Handle, message: &str, data: &[u8]) -> Result<bool, Fault>;
+    /// Says that the method which this crank begins also takes [batches](crate::batch), for objects of this class. Each is
+    /// for one object, unless it `spans_objects`.
+    fn offer_batches(&mut self, _spans_objects: bool) -> Result<(), Fault> {
+        Ok(())
+    }
+    /// The handle by which the batch that this crank begins is answered, which is stored like a resolver. A batch's first
+    /// crank must ask once. If that does not commit, each item is delivered by itself.
+    fn open_batch(&mut self) -> Result<Handle, Fault> {
+        Err(Fault("this crank begins no batch".into()))
+    }
+    /// Answers some of a batch's items. An item's first answer is the one that counts.
+    fn answer(&mut self, _batch: Handle, _answers: Value<'_>) -> Result<(), Fault> {
+        Err(Fault("the reference is not a batch's".into()))
+    }
     /// How a promise has settled, if it had before this crank, or was refused in it.
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault>;
 }

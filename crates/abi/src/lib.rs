@@ -4,6 +4,7 @@
 //! one crank. Unless it ends in [`End::Return`] or [`End::Wait`], nothing that it did through the host is kept.
 //! The sandbox carries this contract across the WebAssembly boundary; tests implement it natively.
 
+pub mod batch;
 mod error;
 mod host;
 

@@ -315,6 +315,23 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn offer_batches(&mut self, spans_objects: bool) -> Result<(), Fault> {
+        imports::offer_batches(spans_objects.into());
+        Ok(())
+    }
+
+    #[inline]
+    fn open_batch(&mut self) -> Result<Handle, Fault> {
+        Ok(imports::open_batch())
+    }
+
+    #[inline]
+    fn answer(&mut self, batch: Handle, answers: Value<'_>) -> Result<(), Fault> {
+        imports::answer(batch, &raw(answers));
+        Ok(())
+    }
+
+    #[inline]
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {
         // SAFETY: `ask` lends a buffer of that size.
         let reply = self.reply.ask(|at, room| unsafe { imports::outcome(promise, at, room) });

@@ -97,6 +97,9 @@ unsafe extern "C" {
     pub safe fn open_steady(moment: u64) -> u64;
     pub safe fn fulfil(resolver: Handle, value: &RawValue<'_>) -> u32;
     pub safe fn reject(resolver: Handle, message: &Span<'_, u8>, data: &Span<'_, u8>) -> u32;
+    pub safe fn offer_batches(spans_objects: u32);
+    pub safe fn open_batch() -> Handle;
+    pub safe fn answer(batch: Handle, answers: &RawValue<'_>);
     pub unsafe fn outcome(promise: Handle, reply: *mut u32, room_bytes: usize) -> usize;
 
     /// A crank calls one of these last. They return; if the vat then traps, only a failure still counts.

@@ -128,6 +128,12 @@ pub(crate) enum ToVats {
         result: PromiseId,
         key: Option<OutcomeKey>,
     },
+    /// So have these, as one. Neither their results nor its own have rows.
+    Batch {
+        way: Way,
+        call: Call,
+        keys: crate::state::ItemKeys,
+    },
     /// The promise waits on itself.
     Stuck(PromiseId),
     /// A client has asked for the outcome of this promise, which is dormant.
@@ -198,12 +204,12 @@ pub(crate) enum Need {
     Grant(GrantName),
 }
 
-/// A promise that a client waits for, or that has a key, has settled. `owner` stores the outcome.
+/// A promise that a client waits for, or that has a key, has settled. Any `owner` stores the outcome.
 pub(crate) struct ToClients {
     pub promise: PromiseId,
     pub key: Option<OutcomeKey>,
     pub since_s: u32,
-    pub owner: PromiseId,
+    pub owner: Option<PromiseId>,
     pub outcome: Arc<Outcome>,
 }
 

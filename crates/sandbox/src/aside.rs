@@ -338,6 +338,9 @@ impl Host for Asker {
         open(deadline: Option<Deadline>) -> (Handle, Handle);
         fulfil(resolver: Handle, value: Value<'_>) -> bool;
         reject(resolver: Handle, message: &str, data: &[u8]) -> bool;
+        offer_batches(spans_objects: bool) -> ();
+        open_batch() -> Handle;
+        answer(batch: Handle, answers: Value<'_>) -> ();
     }
 
     fn now(&mut self) -> Time {

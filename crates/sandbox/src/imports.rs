@@ -383,6 +383,9 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         reject(resolver: u32, message: u32, data: u32) => act(|args, host| {
             host.reject(Handle(resolver), args.text(message)?, args.bytes(data)?).map(u32::from)
         });
+        offer_batches(spans_objects: u32) => act(|_, host| host.offer_batches(spans_objects != 0));
+        open_batch() => act(|_, host| Ok(host.open_batch()?.0));
+        answer(batch: u32, answers: u32) => act(|args, host| host.answer(Handle(batch), args.value(answers)?));
         outcome(promise: u32, to: u32, room: u32) => ask((to, room), |_, host| host.outcome(Handle(promise))).and_then(pay_for_reading);
 
         end_return(value: u32) => end(|args, spare| {

@@ -79,12 +79,14 @@ fn returns(output: TokenStream) -> TokenStream {
     quote!(<#output as ::vatkeep_sdk::__private::Returns<#fails, #follows>>)
 }
 
+#[derive(Clone)]
 enum Kind {
     Read,
     Update,
     Async,
 }
 
+#[derive(Clone)]
 struct Method<'a> {
     item: &'a ImplItemFn,
     kind: Kind,
@@ -92,6 +94,10 @@ struct Method<'a> {
     names: Vec<Ident>,
     types: Vec<&'a Type>,
     output: Type,
+    /// If this is a batch method, the ordinary one.
+    batch_of: Option<Box<Method<'a>>>,
+    /// The argument of its batch method, if it has one.
+    batch: Option<&'a Type>,
 }
 
 impl<'a> Method<'a> {
@@ -151,7 +157,7 @@ impl<'a> Method<'a> {
             ReturnType::Default => parse_quote!(()),
             ReturnType::Type(_, output) => (**output).clone(),
         };
-        Ok(Some(Self { item, kind, takes_this, names, types, output }))
+        Ok(Some(Self { item, kind, takes_this, names, types, output, batch_of: None, batch: None }))
     }
 
     fn text(&self) -> String {
@@ -178,8 +184,7 @@ impl<'a> Method<'a> {
 
     /// A function of its own keeps one method's stack frame and code out of the way of the others.
     fn entry(&self) -> TokenStream {
-        let (names, types) = (&self.names, &self.types);
-        let labels = names.iter().map(|name| name.unraw().to_string().trim_start_matches('_').to_owned());
+        let names = &self.names;
         let [call, args, object] =
             ["call", "args", "object"].map(|name| Ident::new(name, Span::mixed_site()));
         let invoked = self.invoke(quote!(#object), quote!(#call.this()), quote!(#(#names),*));
@@ -198,21 +203,50 @@ impl<'a> Method<'a> {
         };
         let read_args = if matches!(self.kind, Kind::Async) { quote!(begin) } else { quote!(args) };
         let entry = format_ident!("__enter_{}", self.text());
+        let take = match &self.batch_of {
+            None => {
+                let take = self.take(&args);
+                quote!(#take #args.finish()?;)
+            }
+            Some(single) => {
+                let (take, each, returns) =
+                    (single.take(&args), &single.names, self::returns(single.output.to_token_stream()));
+                let (batch, of) = (&names[0], self.types[0]);
+                quote! {
+                    let _ = #args;
+                    let #batch: #of = #call.batch::<Self, _, #returns::Value, _>(|#args| { #take Ok((#(#each,)*)) });
+                }
+            }
+        };
+        let offer = self.batch.map(
+            |batch| quote!(if #call.is_message() { ::vatkeep_sdk::__private::offer::<Self, #batch>(); }),
+        );
         quote! {
             #[inline(never)]
             #[allow(clippy::unit_arg, clippy::used_underscore_binding)]
             fn #entry(#call: &::vatkeep_sdk::__private::Call<'_>) -> ::vatkeep_sdk::Result<::vatkeep_sdk::__private::Flow> {
+                #offer
                 #[allow(unused_mut)]
                 let mut #args = #call.#read_args()?;
-                #(let #names: #types = #args.take(#labels)?;)*
-                #args.finish()?;
+                #take
                 #body
             }
         }
     }
 
+    /// Statements that read its arguments.
+    fn take(&self, args: &Ident) -> TokenStream {
+        let (names, types) = (&self.names, &self.types);
+        let labels = names.iter().map(|name| name.unraw().to_string().trim_start_matches('_').to_owned());
+        quote!(#(let #names: #types = #args.take(#labels)?;)*)
+    }
+
     fn arm(&self) -> TokenStream {
         let (text, entry) = (self.text(), format_ident!("__enter_{}", self.text()));
+        if let Some(single) = &self.batch_of {
+            let text = format!("*{}", single.text());
+            return quote!(#text => Self::#entry(call),);
+        }
         let guard = (!self.is_public()).then(|| quote!(if !call.is_message()));
         quote!(#text #guard => Self::#entry(call),)
     }
@@ -289,18 +323,45 @@ impl<'a> Method<'a> {
     }
 }
 
+/// Adds a method that is marked `#[batch(name)]`.
+fn add_batch_method<'a>(methods: &mut Vec<Method<'a>>, function: &'a ImplItemFn, name: &Ident) -> Result<()> {
+    let Some(batch) = Method::parse(function, true)?.filter(|it| it.types.len() == 1 && !it.is_public())
+    else {
+        return Err(Error::new_spanned(
+            &function.sig,
+            "#[batch] marks a private method, whose one argument is a `Batch`",
+        ));
+    };
+    let Some(single) =
+        methods.iter_mut().find(|it| it.item.sig.ident == *name && it.is_public() && it.batch.is_none())
+    else {
+        return Err(Error::new_spanned(
+            name,
+            "expected a `pub` method of this block, with no other batch method",
+        ));
+    };
+    single.batch = Some(batch.types[0]);
+    let batch_of = Some(Box::new(single.clone()));
+    methods.push(Method { batch_of, ..batch });
+    Ok(())
+}
+
 pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
     let object = (*block.self_ty).clone();
     let Some(last) = last_segment(&object).filter(|_| block.trait_.is_none()) else {
         return Err(Error::new_spanned(&block.self_ty, "expected `impl` of an #[object] struct"));
     };
-    let mut functions = Vec::new();
+    let (mut functions, mut batches) = (Vec::new(), Vec::new());
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
         let [hook, ends_group] = ["on_broken", "on_group_end"].map(|mark| {
             function.attrs.extract_if(.., |attribute| attribute.path().is_ident(mark)).count() > 0
         });
-        functions.push((function.clone(), hook, ends_group));
+        let mark = function.attrs.extract_if(.., |attribute| attribute.path().is_ident("batch")).last();
+        match mark {
+            Some(mark) => batches.push((function.clone(), mark.parse_args::<Ident>()?)),
+            None => functions.push((function.clone(), hook, ends_group)),
+        }
         if function.sig.asyncness.is_some() {
             crate::captures::trace(&mut function.sig, &mut function.block);
             crate::tails::mark(&mut function.block);
@@ -325,12 +386,15 @@ pub fn methods(mut block: ItemImpl) -> Result<TokenStream> {
             _ => {}
         }
     }
+    batches.iter().try_for_each(|(function, name)| add_batch_method(&mut methods, function, name))?;
     let public: Vec<_> = methods.iter().filter(|method| method.is_public()).collect();
     let names = public.iter().map(|method| method.text()).collect::<Vec<_>>().join(", ");
     let names = if names.is_empty() { "none" } else { &names };
     let (entries, arms) = (methods.iter().map(Method::entry), methods.iter().map(Method::arm));
-    let tails =
-        methods.iter().filter(|method| matches!(method.kind, Kind::Async)).map(|method| method.tail(&object));
+    let tails = methods
+        .iter()
+        .filter(|method| matches!(method.kind, Kind::Async) && method.batch_of.is_none())
+        .map(|method| method.tail(&object));
     let stubs = public.iter().map(|method| method.stub(&object));
     let calls = format_ident!("{}Calls", last.ident);
     let doc = format!("Sends calls to a [`{}`], through a reference, a promise or `notify()`.", last.ident);

@@ -36,6 +36,7 @@
 
 mod alarm;
 mod args;
+mod batch;
 mod buffer;
 mod captures;
 pub mod cbor;
@@ -66,6 +67,7 @@ mod wait;
 
 pub use alarm::Alarm;
 pub use args::{Args, Arguments};
+pub use batch::{Answers, Batch, Item, Replies};
 pub use clock::{Moment, Time, incarnation, kernel_may_have_lost_state, now, random};
 pub use data::{AsWritten, Data, Sendable};
 pub use deed::check_is_kernel;
@@ -91,10 +93,10 @@ pub mod prelude {
     pub use std::time::Duration;
 
     pub use crate::{
-        Alarm, Any, Args, Bytes, Cancelled, Code, Effect, Error, Map, Moment, Promise, Ref, Reply, Resolver,
-        Restart, Result, SendFailure, TakeOver, Target, Time, Vat, bail, debug, ensure, error, export, first,
-        incarnation, info, join, join_all, methods, now, object, random, record, section, sleep, sleep_until,
-        tail, tails, timeout, timeout_at, try_join_all, vat, warn,
+        Alarm, Answers, Any, Args, Batch, Bytes, Cancelled, Code, Effect, Error, Map, Moment, Promise, Ref,
+        Replies, Reply, Resolver, Restart, Result, SendFailure, TakeOver, Target, Time, Vat, bail, debug,
+        ensure, error, export, first, incarnation, info, join, join_all, methods, now, object, random,
+        record, section, sleep, sleep_until, tail, tails, timeout, timeout_at, try_join_all, vat, warn,
     };
 }
 
@@ -105,6 +107,7 @@ pub mod __private {
     pub use vatkeep_sdk_macros::Describe;
 
     pub use crate::{
+        batch::offer,
         captures::{Capture, TraceCapture},
         crank::log,
         data::{Claim, Codec, Judge, Judged, Unread, assert_claim},

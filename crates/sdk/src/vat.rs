@@ -16,7 +16,9 @@ use vatkeep_guest::{
 };
 
 use crate::{
-    Args, Arguments, Error, Object, Ref, Result, Sendable, cbor, crank,
+    Args, Arguments, Batch, Error, Object, Ref, Result, Sendable,
+    batch::{self, Addressee},
+    cbor, crank,
     data::Claim,
     history::{self, Head, History, Stop},
     returns::Unfollowed,
@@ -141,6 +143,14 @@ impl<'a> Call<'a> {
             crank.set_recording(true);
         });
         self.args()
+    }
+
+    /// The argument of a batch method. `take` reads an item's arguments as the ordinary method does.
+    pub fn batch<T: Object, A, R, To: Addressee<T>>(
+        &self,
+        take: impl Fn(&mut Args<'_>) -> Result<A>,
+    ) -> Batch<A, R, To> {
+        batch::read(self.head.target, self.head.args, take)
     }
 
     fn record(&self) -> Value<'a> {

@@ -140,7 +140,8 @@ impl ClientStep<'_> {
         if self.call_ended_at(key.0, promise).is_err() {
             return self.free_key(&key);
         }
-        let (loan, mut outcome) = (self.policy().loan_of(owner, outcome, 0), self.for_clients(outcome));
+        let (loan, mut outcome) =
+            (owner.and_then(|owner| self.policy().loan_of(owner, outcome, 0)), self.for_clients(outcome));
         if is_clients {
             self.pass_on_source(key.0, &outcome);
         }

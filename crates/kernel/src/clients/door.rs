@@ -6,12 +6,13 @@
 //! Each stream's requests for each vat are a line, and the queue is served in rounds that take one from each line. So a flood
 //! delays only its own line.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Bound};
 
 use smallvec::SmallVec;
+use vatkeep_wire::Token;
 
 use super::{
-    ClientStep, Clients, Verdict, callee,
+    Admitted, ClientStep, Clients, Verdict, callee,
     keys::{Pin, places_of},
     outcome_key,
     spelling::canonical,
@@ -26,22 +27,56 @@ use crate::{
     },
     mail::ToVats,
     schedule::Source,
-    state::{Load, OutcomeKey, Slot, VatId},
+    state::{Call, Load, OutcomeKey, PromiseId, ReplyTo, Slot, VatId},
     waits::{Probing, Step},
 };
 
 /// Lines that have emptied are forgotten once there are this many.
 const KEPT_LINES: usize = 256;
 
-struct Waiting {
+/// A search for a batch's items passes over no more requests than this.
+const MOST_PASSED: usize = 256;
+
+pub(super) struct Waiting {
     /// It may have been cancelled, and have left `ids`.
-    first: RequestId,
+    pub first: RequestId,
     /// The request's own, then those of its repeats.
     ids: SmallVec<[RequestId; 2]>,
-    stream: StreamId,
-    request: Request,
+    pub stream: StreamId,
+    pub line: Line,
+    /// Requests of another line stay behind it.
+    is_followed: bool,
+    pub request: Request,
     since_us: u64,
     pin: Pin,
+}
+
+/// Who has asked for a call that is admitted.
+pub(super) struct Asked {
+    ids: SmallVec<[RequestId; 2]>,
+    operator: Option<String>,
+    url: Token,
+    since_us: u64,
+}
+
+/// How far a search for a batch's items has come.
+#[derive(Default)]
+pub(super) struct Search {
+    /// The last request that was passed over, and how many have been.
+    last: Option<Place>,
+    passed: usize,
+    /// The streams of those, whose later calls must wait for them.
+    blocked: SmallVec<[StreamId; 8]>,
+}
+
+impl Search {
+    fn pass_over(&mut self, place: Place, waiting: &Waiting, blocks: bool) {
+        self.last = Some(place);
+        self.passed += if waiting.line == Line::All || waiting.is_followed { MOST_PASSED } else { 1 };
+        if blocks && !self.blocked.contains(&waiting.stream) {
+            self.blocked.push(waiting.stream);
+        }
+    }
 }
 
 /// Which requests one keeps its order with.
@@ -56,7 +91,7 @@ pub(crate) enum Line {
 }
 
 /// The round in which a request is served, and how many came before it.
-type Place = (u64, u64);
+pub(super) type Place = (u64, u64);
 
 /// The rounds of a stream's newest request, and of its newest that no other of its own may pass.
 #[derive(Clone, Copy, Default)]
@@ -143,8 +178,44 @@ impl Door {
 
     fn pop(&mut self) -> Option<Waiting> {
         let (place, waiting) = self.queue.pop_first()?;
-        let is_new_round = place.0 > self.floor_round;
-        self.floor_round = self.floor_round.max(place.0);
+        self.forget(place, &waiting);
+        Some(waiting)
+    }
+
+    /// The next call of this method to this vat that keeps its order if it goes now. It must be put back or forgotten.
+    pub fn take_alike(&mut self, search: &mut Search, vat: VatId, method: &str) -> Option<(Place, Waiting)> {
+        while search.passed < MOST_PASSED {
+            let (&place, next) = match search.last {
+                None => self.queue.first_key_value(),
+                Some(last) => self.queue.range((Bound::Excluded(last), Bound::Unbounded)).next(),
+            }?;
+            if next.line == Line::Of(Some(vat))
+                && matches!(&next.request, Request::Call { method: its, .. } if its == method)
+                && !search.blocked.contains(&next.stream)
+            {
+                return if search.last.is_none() {
+                    self.queue.pop_first()
+                } else {
+                    self.queue.remove_entry(&place)
+                };
+            }
+            search.pass_over(place, next, !matches!(next.line, Line::Of(Some(other)) if other != vat));
+        }
+        None
+    }
+
+    pub fn put_back(&mut self, search: &mut Search, place: Place, waiting: Waiting) {
+        search.pass_over(place, &waiting, true);
+        self.queue.insert(place, waiting);
+    }
+
+    /// The request has left the queue.
+    pub fn forget(&mut self, place: Place, waiting: &Waiting) {
+        let is_new_round =
+            place.0 > self.floor_round && self.queue.first_key_value().is_none_or(|(head, _)| place < *head);
+        if is_new_round {
+            self.floor_round = place.0;
+        }
         self.revocation.take_if(|newest| *newest == place);
         self.queued_bytes -= size_bytes(&waiting.request);
         if let Some(key) = key_of(&waiting.request).filter(|key| self.places.get(key) == Some(&place)) {
@@ -157,7 +228,6 @@ impl Door {
             self.last_rounds.retain(|_, last| *last >= self.floor_round);
             self.streams.retain(|_, rounds| rounds.last >= self.floor_round);
         }
-        Some(waiting)
     }
 }
 
@@ -201,6 +271,7 @@ impl ClientStep<'_> {
                 original.ids.reserve(original.ids.len());
             }
             original.ids.push(id);
+            original.is_followed = true;
             // A client that has come back on a new stream keeps its order.
             let line = self.line_for(&request);
             return self.clients.door.fall_in_behind(place, line, stream);
@@ -210,7 +281,9 @@ impl ClientStep<'_> {
         if place.is_none() && (is_slow || !is_live) {
             let is_known = places_of(&request).iter().flatten().any(|key| self.knows_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
-                self.serve(stream, id, &[id], request, now_us, false);
+                if let Some((call, asked)) = self.serve(id, smallvec::smallvec![id], request, now_us, false) {
+                    self.begin_call(stream, call, asked);
+                }
                 return self.evict_excess();
             }
             if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(stream, &request)) {
@@ -229,7 +302,10 @@ impl ClientStep<'_> {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
         }
         // It stays behind the call that has its key, whichever stream that came on. A look-up holds up nothing else.
-        place.filter(|_| is_call).inspect(|place| door.fall_in_behind(*place, line, stream));
+        if let Some(place) = place.filter(|_| is_call) {
+            door.fall_in_behind(place, line, stream);
+            door.queue.entry(place).and_modify(|earlier| earlier.is_followed = true);
+        }
         let mut own_place = door.next_place(line, stream, now_us);
         own_place.0 = own_place.0.max(place.map_or(0, |(round, _)| round));
         if matches!(request, Request::Revoke(_)) {
@@ -238,7 +314,10 @@ impl ClientStep<'_> {
         door.queued_bytes += size_bytes(&request);
         door.places.extend(key.filter(|_| is_call).map(|key| (key, own_place)));
         let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
-        door.queue.insert(own_place, Waiting { first: id, ids, stream, request, since_us: now_us, pin });
+        door.queue.insert(
+            own_place,
+            Waiting { first: id, ids, stream, line, is_followed: false, request, since_us: now_us, pin },
+        );
         self.waits.wake(Source::Clients);
     }
 
@@ -281,13 +360,21 @@ impl ClientStep<'_> {
         {
             return Step::Blocked(reason);
         }
-        let Some(Waiting { first, ids, request, pin, .. }) = self.clients.door.pop() else {
-            return Step::Idle;
-        };
+        let Some(head) = self.clients.door.pop() else { return Step::Idle };
         self.clients.door.is_serving_slowly = is_slow;
-        self.serve(stream, first, &ids, request, since_us, is_late);
-        self.clients.pins.unpin(pin);
+        if let Some(offer) = self.offer_for(&head) {
+            self.serve_together(head, is_late, &offer);
+        } else if let Some((call, asked)) = self.judge_waiting(head, is_late) {
+            self.begin_call(stream, call, asked);
+        }
         Step::Done
+    }
+
+    pub(super) fn judge_waiting(&mut self, waiting: Waiting, is_late: bool) -> Option<(Admitted, Asked)> {
+        let Waiting { first, ids, request, since_us, pin, .. } = waiting;
+        let admitted = self.serve(first, ids, request, since_us, is_late);
+        self.clients.pins.unpin(pin);
+        admitted
     }
 
     /// The request has been taken, and the vats have had any call that it made.
@@ -307,16 +394,16 @@ impl ClientStep<'_> {
             && !self.policy().is_held_up_by_checkpoints()
     }
 
-    /// A new call that `is_late` is refused.
+    /// Deals with the request, unless it is a new call that may begin. One that `is_late` is refused.
     fn serve(
         &mut self,
-        stream: StreamId,
         first: RequestId,
-        ids: &[RequestId],
+        all: SmallVec<[RequestId; 2]>,
         request: Request,
         since_us: u64,
         is_late: bool,
-    ) {
+    ) -> Option<(Admitted, Asked)> {
+        let ids = &all[..];
         let (operator, url) = (self.clients.deeds.take_operator(first), request.target());
         let verb = if matches!(request, Request::Pin(_)) { "pin" } else { "revoke" };
         match self.judge(request, is_late) {
@@ -335,18 +422,34 @@ impl ClientStep<'_> {
                     self.clients.waiters.time(promise, Timing { callee, since_us });
                 }
             }
-            Ok(Verdict::Run { result: promise, way, call, key, is_announced }) => {
-                self.note_call(operator, url, way, &call, promise);
-                self.note_queued(stream, way);
-                let answered = self.counters.resolutions_sent + self.vats.extra_calls_answered;
-                self.clients.crowd.call_began(self.clock.uptime_s(), answered);
-                self.wait_for(ids, promise);
-                self.clients.waiters.set_unannounced(promise, !is_announced);
-                let timing = Timing { callee: Some(callee(way, &call.method)), since_us: since_us as i64 };
-                self.clients.waiters.time(promise, timing);
-                self.mail.vats.push_back(ToVats::Call { way, call, result: promise, key });
-            }
+            Ok(Verdict::Run(call)) => return Some((call, Asked { ids: all, operator, url, since_us })),
         }
+        None
+    }
+
+    /// Gives the call a result, which has no row yet, and records its key.
+    pub(super) fn begin(&mut self, call: &Admitted, asked: &Asked) -> PromiseId {
+        let result = PromiseId(self.ids.draw());
+        if let Some(key) = &call.key {
+            self.open_key(key, call.digest, result);
+        }
+        let answered = self.counters.resolutions_sent + self.vats.extra_calls_answered;
+        self.clients.crowd.call_began(self.clock.uptime_s(), answered);
+        self.wait_for(&asked.ids, result);
+        self.clients.waiters.set_unannounced(result, !call.is_announced);
+        let timing = Timing { callee: Some(callee(call.way, &call.method)), since_us: asked.since_us as i64 };
+        self.clients.waiters.time(result, timing);
+        result
+    }
+
+    pub(super) fn begin_call(&mut self, stream: StreamId, call: Admitted, asked: Asked) {
+        let result = self.begin(&call, &asked);
+        let Admitted { way, method, args, key, .. } = call;
+        let call =
+            Call { method, args, reply: ReplyTo::Promise(result), caller: None, sender: None, items: 0 };
+        self.note_call(asked.operator, asked.url, way, &call, result);
+        self.note_queued(stream, way);
+        self.mail.vats.push_back(ToVats::Call { way, call, result, key });
     }
 
     /// Judged by the request at its head, which came at `since_us`.

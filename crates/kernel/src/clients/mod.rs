@@ -8,6 +8,7 @@ mod backlogs;
 mod crowd;
 mod deeds;
 mod door;
+mod joining;
 mod keys;
 mod lanes;
 mod revival;
@@ -21,6 +22,7 @@ mod waits;
 
 use std::{cell::LazyCell, ops::Deref, rc::Rc};
 
+use smol_str::SmolStr;
 use vatkeep_abi::{MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::{Tag, Token};
 
@@ -32,8 +34,8 @@ use crate::{
     peers::Peers,
     policy::Class,
     state::{
-        Backing, Call, ClientRows, ClientTables, Group, Message, OutcomeKey, PromiseId, Recorded, ReplyTo,
-        Slot, Tail, Timer, TimerKey,
+        Backing, ClientRows, ClientTables, Group, Message, OutcomeKey, PromiseId, Recorded, Slot, Tail,
+        Timer, TimerKey,
     },
     step::step,
     vats::Vats,
@@ -152,14 +154,19 @@ enum Verdict {
     Reply(Reply),
     /// With what the call was to, unless this is a look-up.
     Wait(PromiseId, Option<Callee>),
-    /// It `is_announced` if an earlier try may have been called pending.
-    Run {
-        result: PromiseId,
-        way: Way,
-        call: Call,
-        key: Option<OutcomeKey>,
-        is_announced: bool,
-    },
+    Run(Admitted),
+}
+
+/// A new call that there is room for. Nothing of it is stored yet.
+struct Admitted {
+    way: Way,
+    method: SmolStr,
+    args: Message,
+    key: Option<OutcomeKey>,
+    /// Of the method and arguments, if it has a key.
+    digest: Tag,
+    /// An earlier try may have been called pending.
+    is_announced: bool,
 }
 
 fn callee(way: Way, method: &str) -> Callee {
@@ -339,18 +346,8 @@ impl ClientStep<'_> {
         self.clients.admitted += 1;
         let room = self.policy().admit_along(Class::Outside, way, args.size_bytes());
         room.map_err(|code| Refusal::Busy(undeliverable(code).into()))?;
-        let result = PromiseId(self.ids.draw());
-        if let Some(key) = &key {
-            self.open_key(key, *hash, result);
-        }
-        let call = Call {
-            method: method.as_str().into(),
-            args,
-            reply: ReplyTo::Promise(result),
-            caller: None,
-            sender: None,
-        };
-        Ok(Verdict::Run { result, way, call, key, is_announced })
+        let digest = if key.is_some() { *hash } else { Tag([0; 16]) };
+        Ok(Verdict::Run(Admitted { way, method: method.as_str().into(), args, key, digest, is_announced }))
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {

@@ -129,6 +129,7 @@ impl ClientStep<'_> {
             reply: ReplyTo::Promise(result),
             caller: None,
             sender: None,
+            items: 0,
         };
         let key = Some((token, Tail::from_slice(&[])));
         self.mail.vats.push_back(ToVats::Call { way: Way::Vat(vat, reviver), call, result, key });

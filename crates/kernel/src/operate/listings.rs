@@ -203,7 +203,16 @@ impl Survey<'_> {
                 return Page { next: Some(id.0), ..page };
             }
             let Some(pending) = self.graph.pending(id) else { continue };
-            let has_key = matches!(pending.report.as_deref(), Some(Report::Client((_, key))) if key[..] == *vatkeep_requests::plain_key(text).as_bytes());
+            let is_it = |(_, key): &crate::state::OutcomeKey| {
+                key[..] == *vatkeep_requests::plain_key(text).as_bytes()
+            };
+            let has_key = match pending.report.as_deref() {
+                Some(Report::Client(key)) => is_it(key),
+                Some(&Report::Batch { open }) => self.vat_db.rows().batches.get(&id).is_some_and(|keys| {
+                    crate::state::set_bits(open).any(|place| keys[place].as_ref().is_some_and(is_it))
+                }),
+                _ => false,
+            };
             let has_text = matches!(pending.decider, Decider::Suspended(call)
                 if self.vat_db.rows().suspended.get(&call).is_some_and(&was_given));
             if has_key || has_text {

@@ -63,6 +63,8 @@ pub(crate) type MapKey = (ObjectId, u32, ObjectId, Tail);
 pub(crate) type TimerKey = (u64, u64);
 /// A URL and an idempotency key.
 pub(crate) type OutcomeKey = (Token, Tail);
+/// The key of each of a batch's items.
+pub(crate) type ItemKeys = std::sync::Arc<[Option<OutcomeKey>]>;
 /// Those that are owed come first.
 pub(crate) type SequelKey = (SequelStage, PairId, PromiseId);
 /// A hash of an [`OutcomeKey`].
@@ -225,6 +227,8 @@ tables! {
     52 consequences: u64 => Consequence, ordered true;
     /// Who must wait for room on the disk before a long value is made: for the pair, or with the last of all IDs, for the store.
     66 withheld: (PairId, Listener) => (), ordered true;
+    /// For each batch that has open items.
+    78 batches: PromiseId => ItemKeys, ordered false, numbered();
 }
 
 tables! {

@@ -42,6 +42,7 @@ impl VatStep<'_> {
             reply: ReplyTo::Promise(flush),
             caller: None,
             sender: None,
+            items: 0,
         };
         self.send_call(pair, Target::Promise(question), id.into(), call, 0);
         self.set_last_call(id, last_call);

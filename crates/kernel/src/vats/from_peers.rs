@@ -65,7 +65,7 @@ impl VatStep<'_> {
             }
             reply => reply,
         };
-        let call = Call { method, args, reply, caller, sender: None };
+        let call = Call { method, args, reply, caller, sender: None, items: 0 };
         self.note_call(way, &call, |step| format!("peer {}", step.peers[pair].row.peer));
         if let Way::Peer(_, _, Slot::Promise(promise)) = way
             && hops >= MAX_HOPS

@@ -4,6 +4,7 @@
 //! are all that such a step can touch.
 
 mod alarms;
+pub(crate) mod batches;
 mod consequences;
 mod crank;
 mod deeds;
@@ -45,6 +46,7 @@ use crate::{
 
 pub use self::crank::{Crew, Stint, Tools};
 pub(crate) use self::{
+    batches::{Offer, item},
     crank::{Cause, Obstacle, read_program_row},
     grants::{address, no_such_grant},
     objects::Watched,
@@ -171,6 +173,10 @@ impl VatStep<'_> {
             }
             ToVats::Stuck(id) => self.reject_stuck(id),
             ToVats::Rouse(id) => self.want_outcome(id),
+            ToVats::Batch { way, call, keys } => {
+                self.create_batch(call.batch(), keys);
+                self.admit_for_client(way, call);
+            }
             ToVats::Call { way, call, result, key: None } => self.admit_keyless(result, way, call),
             ToVats::Call { way, call, result, key: Some(key) } => {
                 self.create_promise(result, Decider::Queued, Some(Report::Client(key)));

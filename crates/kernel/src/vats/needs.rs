@@ -83,11 +83,22 @@ impl VatStep<'_> {
         if let Some(Report::Client(key)) = pending.report.as_deref() {
             self.clients.need_to_answer(key, self.log.backing().is_young(id.0));
         }
+        let report = match pending.report.as_deref() {
+            Some(report @ (Report::Batch { .. } | Report::Returned { reply: ReplyTo::Promise(_), .. })) => {
+                Some(report.clone())
+            }
+            _ => None,
+        };
         let (listener, has_more, queued) =
             (pending.listener, pending.more_listeners > 0, pending.queued_calls);
         let (decider, is_waiter) = (pending.decider.clone(), pending.waiter);
         if matches!(pending.report.as_deref(), Some(Report::Client(_))) {
             self.graph.lends_to_keys(id);
+        }
+        match report {
+            Some(Report::Batch { open }) => self.need_to_end_items(id, open),
+            Some(Report::Returned { reply, .. }) => self.need_to_reply(reply, &[]),
+            _ => {}
         }
         match decider {
             Decider::Open { expiry: Expiry::Stated(time), .. } => {
@@ -202,6 +213,7 @@ impl VatStep<'_> {
     /// For taking a task off its queue, and up to the start of its crank.
     pub(crate) fn need_task(&mut self, vat: VatId, place: u64) {
         let (mut held, mut reply, mut called, mut grant) = (Slots::new(), None, None, None);
+        let mut batch = None;
         match self.queued_task(vat, place) {
             Some(&Task::Resume(id)) => {
                 if self.graph.holds_only_warm(id.0) && !self.vats[vat].row.terminated {
@@ -214,6 +226,7 @@ impl VatStep<'_> {
                 if let Task::Call { target, call } = task {
                     (reply, called) = (Some(call.reply), Some((*target, call.method.is_empty())));
                     grant = call.grant().cloned();
+                    batch = (call.items > 0).then(|| (call.batch(), call.items));
                     if let ReplyTo::Promise(result) = call.reply {
                         held.push(result.into());
                     }
@@ -221,6 +234,7 @@ impl VatStep<'_> {
             }
             None => {}
         }
+        batch.inspect(|&(batch, items)| self.need_batch(batch, items));
         let found = grant.filter(|_| !self.vats[vat].row.terminated).map(|name| self.grant_of(vat, &name));
         held.extend(found.iter().flatten().map(|target| Slot::from(*target)));
         self.graph.need_all(&held);

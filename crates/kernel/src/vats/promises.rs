@@ -284,6 +284,7 @@ impl VatStep<'_> {
             (Some(Report::Returned { reply, method }), Err(error)) => {
                 self.fail(reply, &method, error.clone())
             }
+            (Some(Report::Batch { open }), _) => self.end_batch(id, open, pending.since_s, &outcome),
             _ => {}
         }
         if key.is_some() || self.clients.awaits(id) {
@@ -291,7 +292,7 @@ impl VatStep<'_> {
                 promise: id,
                 key,
                 since_s: pending.since_s,
-                owner,
+                owner: Some(owner),
                 outcome,
             });
         }

@@ -45,6 +45,10 @@ pub(crate) struct Vat {
     pub(super) is_stopped: bool,
     pub rehearsals: Rehearsals,
     pub share: Share,
+    /// The latest first.
+    pub offers: Vec<super::Offer>,
+    /// Its next task is a batch that has had its own crank.
+    pub(super) runs_items_alone: bool,
     /// The grant that was last looked up, so that a call to it need not wait for the maps.
     pub(super) last_grant: Option<(smol_str::SmolStr, ObjectId)>,
     /// What it was last upgraded from. Calls may be open on it.
@@ -72,6 +76,8 @@ impl Vat {
             is_stopped: false,
             rehearsals: Rehearsals::default(),
             share: Share::default(),
+            offers: Vec::new(),
+            runs_items_alone: false,
             former_code: None,
             last_grant: None,
             usual: Usual::default(),
@@ -323,7 +329,7 @@ impl VatStep<'_> {
         vat.row.queued_bytes -= task.size_bytes();
         match &task {
             Task::Call { call, .. } if vat.is_swamped() && !vat.row.terminated => {
-                self.fail(call.reply, &call.method, undeliverable(Code::QueueFull));
+                self.shed(id, call, undeliverable(Code::QueueFull));
                 self.vats[id].note_task(self.clock.now.steady_us);
             }
             _ if let Err(obstacle) = self.try_task(id, &task) => {

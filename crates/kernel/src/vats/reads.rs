@@ -52,12 +52,6 @@ impl VatStep<'_> {
 
     fn answer_unstored(&mut self, result: PromiseId, outcome: Arc<Outcome>) {
         let since_s = self.clock.uptime_s();
-        self.mail.clients.push_back(ToClients {
-            promise: result,
-            key: None,
-            since_s,
-            owner: result,
-            outcome,
-        });
+        self.mail.clients.push_back(ToClients { promise: result, key: None, since_s, owner: None, outcome });
     }
 }

@@ -21,7 +21,7 @@ use std::{
 };
 
 use super::{Claim, Codec, Data, Sendable, assert_claim};
-use crate::{Any, Bytes, Code, Effect, Error, Moment, Promise, Ref, Resolver, Time};
+use crate::{Answers, Any, Bytes, Code, Effect, Error, Moment, Promise, Ref, Resolver, Time};
 
 /// `[generics] type => |value, copy| is same, |claim| proof`, for a type that is [`Sendable`] by its parts.
 macro_rules! holders {
@@ -108,6 +108,7 @@ data! {
     [T: ?Sized] PhantomData<T> => |_, _| true, |_| true;
     [T] Ref<T> => |a, b| a == b, |_| true;
     [T] Promise<T> => |a, b| a == b, |_| true;
+    [T] Answers<T> => |a, b| a == b, |_| true;
     [T] Resolver<T> => |a, b| a == b, |_| true;
 
     [T: Data] Rc<T> => |a, b| T::is_same(a, b);

@@ -9,7 +9,7 @@ use super::{
     defaults::Filler,
     probe::{self, Inside},
 };
-use crate::{Any, Bytes, Map, Promise, Ref, Resolver, Time, data::Codec};
+use crate::{Answers, Any, Bytes, Map, Promise, Ref, Resolver, Time, data::Codec};
 
 /// A type, described only when asked, since one may contain itself.
 pub type Type = fn() -> Shape;
@@ -180,6 +180,7 @@ described! {
     [] crate::Error => Shape::leaf("Error");
     [T] Ref<T> => Shape::leaf("Ref");
     [T] Promise<T> => Shape::leaf("Promise");
+    [T] Answers<T> => Shape::leaf("Answers");
     [T] Resolver<T> => Shape::leaf("Resolver");
     [T: Described] Box<T> => T::shape();
     [T: Described] Option<T> => Shape::Option(T::shape);

@@ -1,6 +1,7 @@
 //! The SDK's behaviour, on real kernels.
 
 mod alarms;
+mod batches;
 mod clocks;
 mod expiry;
 mod fingerprints;

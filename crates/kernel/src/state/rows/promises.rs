@@ -216,9 +216,13 @@ pub(crate) enum Report {
         label: u64,
         method: String,
     },
-    /// A one-way call has returned this promise, so the call fails if the promise does.
+    /// A one-way call has returned this promise, or it is the rest of a batch's call. So the call fails if the promise does.
     Returned {
         reply: ReplyTo,
         method: String,
+    },
+    /// It is the result of a [batch](crate::vats::batches), and so of each item whose bit is set.
+    Batch {
+        open: u128,
     },
 }

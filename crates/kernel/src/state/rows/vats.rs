@@ -63,6 +63,8 @@ pub(crate) struct Call {
     pub caller: Option<Box<ByName>>,
     /// The vat of this kernel that sent it to a promise, which may turn out to be a grant. A row stores it beside the call.
     pub sender: Option<VatId>,
+    /// How many a [batch](crate::vats::batches) has. Any other call has none.
+    pub items: u8,
 }
 
 /// A call in a promise's queue, and its sender. Rows of 0.6 end before that.
@@ -123,11 +125,13 @@ enum Sender<Text> {
     OneWay(Option<(PairId, [u8; 8])>, u32, u64),
     Nobody,
     Any(ReplyTo, Option<Text>),
+    Batch(PromiseId, u8),
 }
 
 impl Serialize for Call {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let sender = match (self.reply, self.caller_address()) {
+            (ReplyTo::Promise(result), None) if self.items > 0 => Sender::Batch(result, self.items),
             (ReplyTo::Promise(result), None) => Sender::Promise(result),
             (reply, caller) => Sender::Any(reply, caller),
         };
@@ -138,14 +142,15 @@ impl Serialize for Call {
 impl<'de> Deserialize<'de> for Call {
     fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let (method, args, sender) = Deserialize::deserialize(from)?;
+        let items = if let Sender::Batch(_, items) = sender { items } else { 0 };
         let (reply, caller) = match sender {
-            Sender::Promise(result) => (ReplyTo::Promise(result), None),
+            Sender::Promise(result) | Sender::Batch(result, _) => (ReplyTo::Promise(result), None),
             Sender::OneWay(pair, vat, label) => (ReplyTo::OneWay { pair, vat, label }, None),
             Sender::Nobody => (ReplyTo::Nobody, None),
             Sender::Any(reply, caller) => (reply, caller),
         };
         let caller = caller.map(|address| Box::new(ByName { address, grant: None }));
-        Ok(Self { method, args, reply, caller, sender: None })
+        Ok(Self { method, args, reply, caller, sender: None, items })
     }
 }
 

@@ -149,6 +149,7 @@ impl Numbering<'_> {
                 Change::Created { state, .. } | Change::Written { state, .. } => self.message(state),
                 Change::Resolver(promise) => self.id(&mut promise.0),
                 Change::None
+                | Change::Batch
                 | Change::Revoked
                 | Change::Granted(_)
                 | Change::Opened { .. }
@@ -190,6 +191,10 @@ impl Numbering<'_> {
             Act::Resolve(promise, outcome) => {
                 self.id(&mut promise.0);
                 outcome.iter_mut().for_each(|value| self.message(value));
+            }
+            Act::Answer(resolver, answered) => {
+                self.id(&mut resolver.0);
+                answered.iter_mut().flat_map(|(_, outcome)| outcome).for_each(|value| self.message(value));
             }
             Act::Watch { target, watcher } => [target, watcher].into_iter().for_each(|id| self.id(&mut id.0)),
             Act::WakeAtGroupEnd(_, object) => self.id(&mut object.0),

@@ -27,7 +27,7 @@ impl VatStep<'_> {
         draft: &mut Draft,
         code: CodeNo,
         mut ending: Ending,
-        reply: ReplyTo,
+        mut reply: ReplyTo,
         method: &str,
     ) {
         if let Ending::Return(value) = &mut ending
@@ -42,6 +42,12 @@ impl VatStep<'_> {
         self.account_for_sends(draft);
         let root = if let Ending::Started(root) = ending { Some(root) } else { None };
         let unmade = draft.only_returned(&ending);
+        if let (Some(begun), ReplyTo::Promise(batch)) = (&draft.batch, reply) {
+            let resolver = begun.handle.map(|handle| draft.handles[handle.0 as usize].0.number());
+            let (resolver, waits) =
+                (ObjectId(resolver.expect("it commits")), matches!(ending, Ending::Wait { .. }));
+            reply = self.open_batch((draft.vat, batch), resolver, begun.alone, waits);
+        }
         self.create_rows(draft, root, unmade.map(|it| it.promise));
         let revoked = self.write_records(draft);
         if let Some(root) = root {
@@ -261,6 +267,10 @@ impl VatStep<'_> {
             Act::Finish(finish) => self.finish(*finish),
             Act::Resolve(promise, outcome) => {
                 self.resolve(promise, outcome);
+                self.settle_followers();
+            }
+            Act::Answer(resolver, answered) => {
+                self.answer_items(resolver, answered);
                 self.settle_followers();
             }
             Act::Watch { target, watcher } => self.watch(target, watcher),

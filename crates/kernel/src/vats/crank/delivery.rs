@@ -46,6 +46,7 @@ impl Buffers {
         {
             let Kind::Local(local) = ground.kind(object)? else { unreachable!("the caller checked it") };
             (class, bytes) = (local.class, bytes + local.state.size_bytes());
+            draft.class = class;
             record.extend_from_slice(&local.state.body);
             handles.extend(local.state.slots.iter().map(|slot| draft.handle(*slot)));
         }

@@ -39,6 +39,8 @@ pub(super) enum Change {
     Revoked,
     /// A new resolver.
     Resolver(PromiseId),
+    /// The handle of the batch that the crank begins.
+    Batch,
     Granted(Box<crate::state::Granted>),
     /// A new promise that is left open.
     Opened {
@@ -68,6 +70,8 @@ pub(crate) enum Act {
     },
 
     Resolve(PromiseId, Outcome),
+    /// By a batch's handle.
+    Answer(ObjectId, crate::vats::batches::Answered),
     Watch {
         target: ObjectId,
         watcher: ObjectId,
@@ -110,6 +114,16 @@ pub(crate) enum Ending {
     },
 }
 
+/// The batch that a crank begins.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Begun {
+    pub items: u8,
+    pub handle: Option<Handle>,
+    /// A bit for each item that has been answered, and for each of those that is to run by itself.
+    pub answered: u128,
+    pub alone: u128,
+}
+
 #[derive(Default)]
 pub(super) struct Draft {
     pub vat: VatId,
@@ -134,6 +148,10 @@ pub(super) struct Draft {
     pub fuel_per_lent_byte: u64,
     /// The result of the call that this crank begins, if it begins one.
     pub new_result: Option<PromiseId>,
+    pub batch: Option<Box<Begun>>,
+    /// If its method takes batches, whether they may span objects of its target's class.
+    pub offer: Option<bool>,
+    pub class: u32,
     pub first_new_id: u64,
     pub handles: Vec<(Slot, Change)>,
     index: Lookup<Slot, Handle>,
@@ -179,6 +197,11 @@ impl Draft {
         self.is_upgrade = matches!(cause, Cause::Upgrade { .. });
         self.maps.hasher = hasher.clone();
         self.caller = if let Cause::Call { caller, .. } = cause { Some(caller.map(Box::from)) } else { None };
+        self.offer = None;
+        self.batch = match cause {
+            Cause::Call { items: items @ 1.., .. } => Some(Box::new(Begun { items, ..Begun::default() })),
+            _ => None,
+        };
         self.new_result = match (cause, reply) {
             (Cause::Call { .. }, ReplyTo::Promise(result)) => Some(result),
             _ => None,
@@ -314,6 +337,11 @@ impl Draft {
     pub fn conclude(&mut self, cause: Cause<'_>, end: &End) -> Result<Ending, End> {
         let trap = |fault: Fault| End::Trap(fault.0);
         match (end, cause) {
+            (End::Return(_) | End::Wait { .. }, _)
+                if self.batch.as_ref().is_some_and(|it| it.handle.is_none()) =>
+            {
+                Err(End::NoSuchMethod("it takes no batches".to_owned()))
+            }
             (End::Return(value), Cause::Start { .. }) => {
                 self.root(value.as_value()).map(Ending::Started).map_err(trap)
             }

@@ -77,7 +77,7 @@ impl VatStep<'_> {
             (_, Change::Created { .. }) => Some(Queue::Vat(draft.vat)),
             (_, Change::Result { outbox }) => outbox.map(Queue::Outbox),
             (_, Change::Granted(granted)) => self.queue_of_grant(granted),
-            (_, Change::Resolver(_) | Change::Opened { .. } | Change::Refused(_)) => None,
+            (_, Change::Resolver(_) | Change::Batch | Change::Opened { .. } | Change::Refused(_)) => None,
             &mut (slot, _) => {
                 self.unless_missed(|step| _ = step.graph.need_way(slot))?;
                 match self.way_even_if_cold(slot) {
@@ -91,7 +91,7 @@ impl VatStep<'_> {
     }
 
     fn is_for_client(&self, draft: &Draft) -> bool {
-        draft.new_result.is_some_and(|result| self.clients.awaits(result))
+        draft.batch.is_some() || draft.new_result.is_some_and(|result| self.clients.awaits(result))
     }
 }
 

@@ -18,7 +18,7 @@ pub(crate) struct Unmade {
 
 impl Draft {
     pub(super) fn only_returned(&self, ending: &Ending) -> Option<Unmade> {
-        let Ending::Return(value) = ending else { return None };
+        let (Ending::Return(value), None) = (ending, &self.batch) else { return None };
         let slot @ Slot::Promise(promise) = value.as_reference()? else { return None };
         let [(_, Change::Opened { deadline }), (Slot::Object(resolver), _), ..] =
             self.handles[self.find(slot)?.0 as usize..]
@@ -32,6 +32,9 @@ impl Draft {
         let in_act = self.acts.iter().any(|act| match act {
             Act::Send { target, call, .. } => *target == slot || has_it(&call.args),
             Act::Resolve(resolved, outcome) => *resolved == promise || outcome.as_ref().is_ok_and(has_it),
+            Act::Answer(_, answered) => {
+                answered.iter().any(|(_, outcome)| outcome.as_ref().is_ok_and(has_it))
+            }
             Act::Watch { .. }
             | Act::WakeAtGroupEnd(..)
             | Act::Alarm(..)

@@ -7,6 +7,7 @@ use vatkeep_abi::{
     AlarmId, Code, Deadline, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES,
     MAX_ENCODED_KEY_BYTES, MAX_GRANT_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise,
     Rejection, SCHEMA_MAP, Settled, Time, Value,
+    batch::{self, Entry, Verdict},
 };
 
 use super::{
@@ -162,7 +163,14 @@ impl<G: Ground> Crank<'_, G> {
         let caller = (user == Some(self.draft.vat))
             .then(|| Box::new(crate::state::ByName { address: self.own_address(), grant: None }));
         let sender = matches!(self.draft.entry(target)?.0, Slot::Promise(_)).then_some(self.draft.vat);
-        Ok(Call { method: method.into(), args: self.take(args)?, reply: ReplyTo::Nobody, caller, sender })
+        Ok(Call {
+            method: method.into(),
+            args: self.take(args)?,
+            reply: ReplyTo::Nobody,
+            caller,
+            sender,
+            items: 0,
+        })
     }
 
     fn own_address(&self) -> Box<str> {
@@ -187,6 +195,41 @@ impl<G: Ground> Crank<'_, G> {
         })
     }
 
+    fn threw(&mut self, message: &str, data: &[u8]) -> Result<Rejection, Fault> {
+        if data.len() > MAX_TEXT_BYTES {
+            return fault(format!("an error's data is over {MAX_TEXT_BYTES} bytes"));
+        }
+        self.charge(message.len() + data.len())?;
+        Ok(Rejection { data: data.to_vec(), ..Rejection::new(Code::Threw, Effect::Ran, clipped(message)) })
+    }
+
+    /// What an entry of a list of answers says, or `None` if its item is to run by itself.
+    fn item_outcome(
+        &mut self,
+        entry: Entry<'_>,
+        refs: &[Handle],
+        is_first: bool,
+    ) -> Result<Option<Outcome>, Fault> {
+        let (code, effect) = match Verdict::numbered(entry.own[1]) {
+            Some(Verdict::Fulfilled) => {
+                let refs: Option<smallvec::SmallVec<[_; 4]>> =
+                    entry.refs().map(|it| refs.get(it).copied()).collect();
+                let refs = &refs.ok_or_else(malformed_answers)?;
+                return Ok(Some(Ok(self.take(Value { body: entry.body, refs })?)));
+            }
+            Some(Verdict::Rejected) => (Code::Threw, Effect::Ran),
+            Some(_) if !is_first => {
+                return fault("only a batch's first crank may refuse an item, or leave it");
+            }
+            Some(Verdict::Refused) => (Code::Threw, Effect::DidNotRun),
+            Some(Verdict::TurnedBack) => (self.draft.refusal.unwrap_or(Code::Threw), Effect::DidNotRun),
+            Some(Verdict::Alone) => return self.charge(0).map(|()| None),
+            None => return Err(malformed_answers()),
+        };
+        let (message, data) = batch::read_failure(entry.body).ok_or_else(malformed_answers)?;
+        Ok(Some(Err(Rejection { code, effect, ..self.threw(message, data)? })))
+    }
+
     fn resolve(&mut self, resolver: Handle, outcome: Outcome) -> Result<bool, Fault> {
         let id = self.draft.object(resolver)?;
         let (promise, open) = match self.draft.entry(resolver)?.1 {
@@ -203,6 +246,10 @@ impl<G: Ground> Crank<'_, G> {
         }
         Ok(in_time)
     }
+}
+
+fn malformed_answers() -> Fault {
+    Fault("a list of answers is malformed".into())
 }
 
 impl From<Cold> for Fault {
@@ -544,13 +591,49 @@ impl<G: Ground> Host for Crank<'_, G> {
     }
 
     fn reject(&mut self, resolver: Handle, message: &str, data: &[u8]) -> Result<bool, Fault> {
-        if data.len() > MAX_TEXT_BYTES {
-            return fault(format!("an error's data is over {MAX_TEXT_BYTES} bytes"));
-        }
-        self.charge(message.len() + data.len())?;
-        let error =
-            Rejection { data: data.to_vec(), ..Rejection::new(Code::Threw, Effect::Ran, clipped(message)) };
+        let error = self.threw(message, data)?;
         self.resolve(resolver, Err(error))
+    }
+
+    fn offer_batches(&mut self, spans_objects: bool) -> Result<(), Fault> {
+        self.draft.offer = Some(spans_objects);
+        self.charge(0)
+    }
+
+    fn open_batch(&mut self) -> Result<Handle, Fault> {
+        let Some(mut begun) = self.draft.batch.take_if(|begun| begun.handle.is_none()) else {
+            return fault("this crank begins no batch");
+        };
+        let handle =
+            *begun.handle.insert(self.draft.add(ObjectId(self.ground.draw_id()).into(), Change::Batch));
+        self.declare_items(begun.items.into())?;
+        self.draft.batch = Some(begun);
+        self.charge(0).map(|()| handle)
+    }
+
+    fn answer(&mut self, batch: Handle, Value { body: mut list, refs }: Value<'_>) -> Result<(), Fault> {
+        self.charge(0)?;
+        let (resolver, own) = (self.draft.object(batch)?, self.draft.vat);
+        let is_first = match self.draft.entry(batch)?.1 {
+            Change::Batch => true,
+            Change::None if matches!(*self.ground.kind(resolver)?, Kind::Resolver { vat, .. } if vat == own) => {
+                false
+            }
+            _ => return fault("the reference is not one of this vat's batches"),
+        };
+        let mut answered = Vec::new();
+        while !list.is_empty() {
+            let entry = Entry::take(&mut list).filter(|it| usize::from(it.own[0]) < batch::MAX_ITEMS);
+            let entry = entry.ok_or_else(malformed_answers)?;
+            let (place, outcome) = (entry.own[0], self.item_outcome(entry, refs, is_first)?);
+            if let Some(begun) = self.draft.batch.as_mut().filter(|_| is_first) {
+                begun.alone |= u128::from(outcome.is_none()) << place & !begun.answered;
+                begun.answered |= 1 << place;
+            }
+            answered.extend(outcome.map(|outcome| (place, outcome)));
+        }
+        self.draft.acts.push(Act::Answer(resolver, answered));
+        Ok(())
     }
 
     fn outcome(&mut self, promise: Handle) -> Result<Option<Settled<'_>>, Fault> {

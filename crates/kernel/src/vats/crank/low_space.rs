@@ -65,14 +65,18 @@ impl VatStep<'_> {
             || changes().any(|change| matches!(change, Change::Created { .. } | Change::Opened { .. }))
             || draft.acts.iter().any(|act| self.adds_a_row(act));
         let mut removes = changes().any(|change| matches!(change, Change::Revoked))
-            || draft.acts.iter().any(|act| matches!(act, Act::Resolve(..)));
+            || draft.acts.iter().any(|act| matches!(act, Act::Resolve(..) | Act::Answer(..)));
         for write in &draft.maps.all {
             adds |= write.value.is_some() && write.stored.is_none();
             removes |= write.value.is_none() && write.stored.is_some();
         }
         let (added_bytes, freed_bytes) = self.row_bytes(draft, cause, ending);
         let sent = |act: &Act| if let Act::Send { call, .. } = act { call.args.size_bytes() } else { 0 };
-        let settled = |act: &Act| if let Act::Resolve(_, outcome) = act { outcome_bytes(outcome) } else { 0 };
+        let settled = |act: &Act| match act {
+            Act::Resolve(_, outcome) => outcome_bytes(outcome),
+            Act::Answer(_, answered) => answered.iter().map(|(_, outcome)| outcome_bytes(outcome)).sum(),
+            _ => 0,
+        };
         let result_bytes = if let Ending::Return(value) = ending { value.size_bytes() } else { 0 };
         Bulk {
             added_bytes,
@@ -90,7 +94,11 @@ impl VatStep<'_> {
         match act {
             Act::Send { .. } | Act::WakeAtGroupEnd(..) => true,
             Act::Watch { target, watcher } => self.db.watches.get(&(*target, *watcher)).is_none(),
-            Act::Alarm(_, Raise::Never) | Act::Revoke(_) | Act::Finish(_) | Act::Resolve(..) => false,
+            Act::Alarm(_, Raise::Never)
+            | Act::Revoke(_)
+            | Act::Finish(_)
+            | Act::Resolve(..)
+            | Act::Answer(..) => false,
             Act::Alarm(key, _) => {
                 self.db.pending_alarms.get(key).is_none() && self.db.raised_alarms.get(key).is_none()
             }

@@ -43,7 +43,7 @@ use crate::{
     graph::{Way, broken},
     load::OutboxPressure,
     schedule::extra_calls,
-    state::{CallId, CodeNo, Message, ObjectId, PairId, ReplyTo, Stage, Suspended, Tail, Task, VatId},
+    state::{Call, CallId, CodeNo, Message, ObjectId, PairId, ReplyTo, Stage, Suspended, Tail, Task, VatId},
     waits::Probing,
 };
 
@@ -116,7 +116,7 @@ enum How {
 #[derive(Clone, Copy)]
 pub(crate) enum Cause<'a> {
     Start { args: &'a Message },
-    Call { target: ObjectId, method: &'a str, args: &'a Message, caller: Option<&'a str> },
+    Call { target: ObjectId, method: &'a str, args: &'a Message, caller: Option<&'a str>, items: u8 },
     Resume { state: &'a Message, timed_out: bool, label: &'a str },
     SendFailed { label: u64, method: &'a str, error: &'a Rejection },
     Broken { watcher: ObjectId, target: ObjectId, error: &'a Rejection },
@@ -124,6 +124,18 @@ pub(crate) enum Cause<'a> {
     Cancel { state: &'a Message, label: &'a str },
     TakeOver { state: &'a Message, label: &'a str },
     GroupEnd { target: ObjectId },
+}
+
+impl Call {
+    pub(crate) fn cause(&self, target: ObjectId) -> Cause<'_> {
+        Cause::Call {
+            target,
+            method: &self.method,
+            args: &self.args,
+            caller: self.caller_address(),
+            items: self.items,
+        }
+    }
 }
 
 impl<'a> Cause<'a> {
@@ -175,6 +187,7 @@ impl VatStep<'_> {
     pub(crate) fn try_task(&mut self, vat: VatId, task: &Task) -> Result<(), Obstacle> {
         let (code, terminated) = (self.vats[vat].row.code, self.vats[vat].row.terminated);
         match *task {
+            Task::Call { target, ref call } if call.items > 0 => self.try_batch(vat, target, call)?,
             Task::Call { target: expected, ref call } => {
                 let target = match call.grant().filter(|_| !terminated).map(|name| self.grant_of(vat, name)) {
                     None => expected,
@@ -193,15 +206,7 @@ impl VatStep<'_> {
                         self.resolve(flush, Ok(Message::null()));
                         Ok(())
                     }
-                    (None, _) => {
-                        let cause = Cause::Call {
-                            target,
-                            method: &call.method,
-                            args: &call.args,
-                            caller: call.caller_address(),
-                        };
-                        self.crank(vat, code, cause, call.reply)?
-                    }
+                    (None, _) => self.crank(vat, code, call.cause(target), call.reply)?,
                 };
                 if target != expected {
                     let by = |_: &Self| format!("vat {}", call.caller_address().unwrap_or_default());
@@ -367,6 +372,14 @@ impl VatStep<'_> {
             return Err(obstacle);
         }
         self.counters.cranks += 1;
+        if let (Some(spans_objects), Cause::Call { method, .. }) = (draft.offer, cause) {
+            self.vats[vat].note_offer(super::Offer {
+                code,
+                class: draft.class,
+                method: method.into(),
+                spans_objects,
+            });
+        }
         // Even if it is rolled back, which may be for want of one of these.
         draft.seen_pending.iter().for_each(|id| self.want_outcome(*id));
         let ran_away = is_out_of_fuel || is_out_of_memory || draft.bytes > self.limits.crank_bytes;

@@ -161,6 +161,22 @@ impl VatStep<'_> {
                     false => self.graph.need_all(&value),
                 }
             }
+            Act::Answer(resolver, ref answered) => {
+                for value in
+                    answered.iter().flat_map(|(_, outcome)| outcome).filter(|value| !value.slots.is_empty())
+                {
+                    let old = draft.old(&value.slots);
+                    self.graph.need_all(&old);
+                    if let [Slot::Promise(leader)] = *old {
+                        self.graph.need_way(leader.into());
+                        let end = self.graph.last_leader(leader);
+                        self.graph.need_value_of(end);
+                    }
+                }
+                if resolver.0 < draft.first_new_id {
+                    self.need_to_answer_items(resolver, answered);
+                }
+            }
             Act::Watch { target, watcher } => {
                 self.graph.need_all(&draft.old(&[target.into(), watcher.into()]));
                 self.db.watches.get(&(target, watcher));

@@ -35,13 +35,17 @@ pub(crate) enum Obstacle {
     Aside,
     /// The crank has a long value that there is no room for. A suspended call waits alone, and a notice parks its vat.
     NoRoom(Want),
+    /// A crank has run, but its batch has items left to run by themselves.
+    MoreItems,
 }
 
 impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Host(why) => write!(f, "this machine could not run the code, so nothing changed: {why}"),
-            Self::Cold | Self::Loading | Self::Aside => write!(f, "the crank has been put off"),
+            Self::Cold | Self::Loading | Self::Aside | Self::MoreItems => {
+                write!(f, "the crank has been put off")
+            }
             Self::NoRoom(_) => {
                 write!(f, "there is no room for what it would store or send, so nothing changed")
             }
@@ -89,6 +93,7 @@ impl VatStep<'_> {
                 Reason::Host { until_us: self.note_failure(vat, clipped(&why).to_owned()) }
             }
             Obstacle::Aside if !self.waits.misses().any() => return self.waits.unblock(source),
+            Obstacle::MoreItems => return self.waits.unblock(source),
             Obstacle::Aside => Reason::Aside,
             Obstacle::Cold => Reason::Rows,
             Obstacle::Loading => Reason::Module,

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use smol_str::SmolStr;
 
-use super::{Cause, How};
+use super::How;
 use crate::{
     ErrandId, Lookup,
     state::{Task, VatId},
@@ -98,7 +98,7 @@ impl VatStep<'_> {
             return;
         }
         let Some(Task::Call { call, .. }) = self.queued_task(vat, place).cloned() else { return };
-        let cause = Cause::Call { target, method: &method, args: &call.args, caller: call.caller_address() };
+        let cause = call.cause(target);
         let mut draft = self.new_draft(vat, cause, call.reply);
         let (end, _) = self.run_here(&mut draft, code, cause, How::Rehearsal);
         let ending = draft.conclude(cause, &end);

@@ -275,6 +275,7 @@ impl VatStep<'_> {
             && self.runner.codes[vat.row.code.0 as usize].1
             && !(vat.row.terminated
                 || vat.overtaking.is_some()
+                || vat.runs_items_alone
                 || vat.is_swamped()
                 || self.runner.asides.has_begun(id))
     }

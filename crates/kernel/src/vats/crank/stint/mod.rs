@@ -170,13 +170,7 @@ impl Cranks {
         let mut is_live = |object| matches!(view.kind(object), Ok(Kind::Local(_)));
         match *task {
             Task::Call { target, ref call } if !call.method.is_empty() && is_live(target) => {
-                let cause = Cause::Call {
-                    target,
-                    method: &call.method,
-                    args: &call.args,
-                    caller: call.caller_address(),
-                };
-                self.run_crank(cause, call.reply, view, vm)
+                self.run_crank(call.cause(target), call.reply, view, vm)
             }
             Task::GroupEnd(target) if is_live(target) => {
                 self.run_crank(Cause::GroupEnd { target }, ReplyTo::Nobody, view, vm)

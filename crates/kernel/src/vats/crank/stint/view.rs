@@ -215,6 +215,8 @@ impl View<'_> {
                     })
                 }
                 &Change::Resolver(promise) => Kind::Resolver { vat, promise },
+                // Its promise is looked up only as its answers are applied.
+                Change::Batch => Kind::Resolver { vat, promise: PromiseId(0) },
                 Change::Granted(granted) => Kind::Granted(granted.clone()),
                 Change::None | Change::Opened { .. } | Change::Result { .. } | Change::Refused(_) => continue,
             };
