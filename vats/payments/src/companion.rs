@@ -32,6 +32,8 @@ pub(crate) trait Companion: Object {
     fn place(&self) -> &Place;
     fn place_mut(&mut self) -> &mut Place;
     fn take_note(&mut self, this: Ref<Self>, note: Self::Note);
+    /// With this ID, the party can be told to drop the note.
+    fn see_note(&mut self, _note: &Self::Note, _id: u64) {}
     fn take_rows(&mut self, rows: &[Self::Row]);
     /// The party had pruned its rows up to this one before they were read.
     fn lack_rows(&mut self, through: u64);
@@ -72,6 +74,9 @@ pub(crate) struct Place {
 #[record]
 struct Notes {
     notes: Vec<Bytes>,
+    /// Version 0.7 does not say, and drops no note.
+    #[serde(default, rename = "next")]
+    next: Option<u64>,
     more: bool,
     /// The party has recovered all that it lost.
     whole: bool,
@@ -195,12 +200,12 @@ fn take<C: Companion>(
     page: &Result<Page<C::Row, String>>,
 ) -> Result<Reading> {
     for note in &notes.notes {
-        it.take_note(
-            this,
-            postcard::from_bytes(note).map_err(|_| "this code cannot read its notes; upgrade the vat")?,
-        );
-        it.place_mut().notes += 1;
+        let (note, rest) = postcard::take_from_bytes(note)
+            .map_err(|_| "this code cannot read its notes; upgrade the vat")?;
+        rest.first_chunk().inspect(|id| it.see_note(&note, u64::from_le_bytes(**id)));
+        it.take_note(this, note);
     }
+    it.place_mut().notes = notes.next.unwrap_or(it.place().notes + notes.notes.len() as u64);
     if notes.more {
         return Ok(Reading::Behind);
     }
@@ -287,7 +292,8 @@ pub(crate) async fn note<C: Companion>(this: Ref<C>, note: &C::Note) -> Result<(
 
 /// Under the same `id` it may be repeated.
 pub(crate) fn write(party: Ref, id: u64, note: &impl Serialize) -> Promise<()> {
-    let note = Bytes::from(postcard::to_stdvec(note).expect("every list has its length"));
+    let note =
+        Bytes::from(postcard::to_stdvec(&(note, id.to_le_bytes())).expect("every list has its length"));
     party.call("note", (id, note))
 }
 

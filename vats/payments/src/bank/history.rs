@@ -349,6 +349,7 @@ impl History {
         for &(number, (account, time)) in &old {
             self.by_number.remove(&number);
             self.escrows.remove(&number);
+            self.wide.remove(&number);
             self.runs.remove(&(account, number));
             if let Some(line) = self.lines.remove(&(account, time, number))
                 && let Some(id) = line.id.clone()

@@ -10,6 +10,7 @@ mod meanings;
 mod notices;
 mod orders;
 mod payrolls;
+mod pruning;
 mod queue;
 mod reader;
 mod requests;
@@ -41,7 +42,7 @@ use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
 pub use waits::Evidence;
 
 use crate::{
-    MAX_ID_BYTES, PATIENCE, Page, SLICE_ROWS, answer, check_address, check_text,
+    MAX_ID_BYTES, PATIENCE, Page, answer, check_address, check_text,
     companion::{self, Companion, Deed, Place, Reading, be_informed, catch_up},
     hub::{self, Netted, Switch, SwitchCalls, Window},
     is_lasting,
@@ -148,6 +149,11 @@ pub struct Bank {
     /// The long ones of each order.
     #[map(name = "waits")]
     waits: Map<OrderKey, Vec<waits::Wait>>,
+    /// The notes of each queued payment, and once that is pruned, by when they may be dropped.
+    #[map(name = "noted")]
+    noted: Map<OrderKey, pruning::Noted>,
+    #[map(name = "spent_notes")]
+    spent_notes: Map<(Time, u64), Vec<u64>>,
     /// The IDs of the queued orders whose offers the ledger [may take](turns).
     #[map(name = "left")]
     left: Map<Turn, String>,
@@ -219,6 +225,10 @@ impl Companion for Bank {
             Note::State(_, state) => self.take_state(this, state),
             Note::FirstName(origin, name) => self.first_names.insert(&origin, &name),
         }
+    }
+
+    fn see_note(&mut self, note: &Note, id: u64) {
+        self.file_note(note, id);
     }
 
     fn take_rows(&mut self, entries: &[history::Entry]) {
@@ -332,6 +342,8 @@ impl Vat for Bank {
             waits: Map::new(),
             row_escrows: Map::new(),
             left: Map::new(),
+            noted: Map::new(),
+            spent_notes: Map::new(),
             newcomers: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
@@ -553,20 +565,7 @@ impl Bank {
     /// Deletes lines, notices, and the payments and requests that ended before a time. Repeat it until it returns true.
     pub fn prune(&mut self, before: Time) -> Result<bool> {
         ensure!(before <= now(), "that time has yet to come");
-        if !self.index_rows() {
-            return Ok(false);
-        }
-        let old = Vec::from_iter(self.ended.iter().take_while(|(key, _)| key.0 < before).take(SLICE_ROWS));
-        for (key, (account, id)) in &old {
-            self.ended.remove(key);
-            match account {
-                Some(account) => self.forget_order(&(*account, id.clone())),
-                None => self.prune_request(id),
-            }
-        }
-        Ok(old.is_empty()
-            && self.history.update(|it| it.prune(before))
-            && self.notices.update(|it| it.prune(before)))
+        Ok(self.index_rows() && self.prune_slice(before))
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<BankReader> {

@@ -6,6 +6,7 @@ mod left_by_0_6;
 mod left_by_0_7;
 mod losses;
 mod payrolls;
+mod pruning;
 mod queues;
 mod races;
 mod requests;

@@ -171,7 +171,7 @@ fn an_overdue_payment_to_an_absent_bank_holds_up_no_other() {
     assert_eq!(scheme.fates(["late"]), ["refunded expired"]);
 }
 
-fn dated(world: &World, end: u8) -> String {
+pub fn dated(world: &World, end: u8) -> String {
     let ms = world.now().0;
     format!("{:08x}-{:04x}-7000-8000-{end:012x}", ms >> 16, ms & 0xffff)
 }

@@ -7,7 +7,7 @@
 mod registry;
 mod roll_call;
 
-pub use registry::{Begun, Branch, Claim, LogPage, Registry, RegistryCalls, Upload};
+pub use registry::{Begun, Branch, Claim, LogPage, Registry, RegistryCalls, Rewritten, Upload};
 use vatkeep_sdk::prelude::*;
 
 use crate::{
@@ -25,7 +25,7 @@ pub(crate) const GRANT: &str = "directory";
 pub struct Directory {
     /// By address.
     entries: Map<String, Entry>,
-    /// By address and first act. Below an entry's `acts`, each page begins where the last ends.
+    /// By address and first act. Below an entry's `acts`, each is filed where the last ends, though it may begin earlier.
     logs: Map<(String, u64), LogPage>,
     /// What roll calls have found: a party, one that has met it, and their connection's name.
     ties: Map<(String, String, String), ()>,

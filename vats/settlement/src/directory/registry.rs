@@ -6,6 +6,8 @@ use super::{Directory, Entry};
 use crate::{SLICE_ROWS, party::next_epoch};
 
 const MOST_BRANCHES: usize = 4096;
+/// So many pages give way to a rewritten one in a crank.
+const MOST_REPLACED: usize = 5 * SLICE_ROWS;
 const MOST_NEIGHBOURS: usize = 8;
 
 /// An epoch, and how far its store had come in the one before.
@@ -72,6 +74,15 @@ pub struct Upload {
     pub insists: bool,
 }
 
+#[record]
+pub enum Rewritten {
+    Done,
+    /// It has changed nothing, and would take a page that ends there.
+    TooMany {
+        until: u64,
+    },
+}
+
 #[object]
 pub struct Registry {
     pub(super) directory: Ref<Directory>,
@@ -93,6 +104,20 @@ impl Registry {
     pub fn record(&self, this: Ref<Self>, upload: Upload) -> Result<(u64, Ref<Self>)> {
         let party = self.party()?;
         Ok((self.directory.update(|directory| directory.record(&party, &upload))?, this))
+    }
+
+    /// Puts a page in place of that part of the caller's log. It must begin where one begins now.
+    pub fn rewrite(&self, identity: u64, branches: Vec<Branch>, page: LogPage) -> Result<Rewritten> {
+        let party = self.party()?;
+        self.directory.update(|directory| {
+            let entry = directory.entries.get(&party).unwrap_or_default();
+            let is_its = (entry.identity, &entry.branches) == (Some(identity), &branches) && entry.is_whole();
+            ensure!(
+                is_its && (page.first.saturating_add(1)..=entry.acts).contains(&page.end()),
+                "it has another log"
+            );
+            directory.rewrite(&party, &page)
+        })
     }
 
     /// Gives a restored caller an epoch after any that the directory knows, and after its own `latest`.
@@ -200,6 +225,28 @@ impl Directory {
         }
         self.entries.insert(party, &entry);
         Ok(entry.acts)
+    }
+
+    fn rewrite(&mut self, party: &str, page: &LogPage) -> Result<Rewritten> {
+        let key = |first: u64| (party.to_owned(), first);
+        let old = self.logs.iter_from(&key(page.first));
+        let old =
+            old.map_while(|((its, first), old)| (its == party && first < page.end()).then_some((first, old)));
+        let (mut firsts, mut last, mut bytes) = (Vec::new(), None, 0);
+        for (first, old) in old {
+            if firsts.len() == MOST_REPLACED || bytes > MOST_REPLACED << 10 {
+                return Ok(Rewritten::TooMany { until: first });
+            }
+            bytes += old.sealed.len();
+            firsts.push(first);
+            last = Some(old);
+        }
+        ensure!(firsts.first() == Some(&page.first), "no page of its log begins there");
+        firsts.into_iter().for_each(|first| _ = self.logs.remove(&key(first)));
+        // Its party skips what it has of a page already.
+        last.filter(|it| it.end() > page.end()).inspect(|it| self.logs.insert(&key(page.end()), it));
+        self.logs.insert(&key(page.first), page);
+        Ok(Rewritten::Done)
     }
 
     fn begin(&mut self, party: &str, identity: u64, claim: Claim, latest: u64) -> Result<Begun> {

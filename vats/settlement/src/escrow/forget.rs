@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Cursor, Pruned, SLICE_ROWS,
     id::Id,
-    party::{Party, Role},
+    party::{Party, Role, strike_slice},
 };
 
 /// How much later a settlement that has yet to finish is looked at again.
@@ -31,7 +31,8 @@ impl Escrow {
             self.outcomes.exported.insert(&(decided.0, number), &());
             Ok(())
         })?;
-        Ok(Pruned { done: self.forget_slice() && pruned.done, ..pruned })
+        let (is_forgotten, horizon) = (self.forget_slice(), self.retention.horizon(&mut self.clocks));
+        Ok(Pruned { done: strike_slice(self, horizon)? && is_forgotten && pruned.done, ..pruned })
     }
 
     /// Returns whether no more is due.

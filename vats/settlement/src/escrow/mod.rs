@@ -447,14 +447,8 @@ impl Escrow {
     }
 
     pub fn notes(&self, address: String, first: u64, read: u64) -> Result<Notes> {
-        let (notes, more) = self.party().update(|party| party.serve_companion(&address, first, read))?;
-        Ok(Notes {
-            notes,
-            more,
-            whole: self.party().read(Party::is_whole),
-            pruned: self.outcomes.feed.pruned(),
-            eras: party::eras(self),
-        })
+        let state = (self.party().read(Party::is_whole), self.outcomes.feed.pruned());
+        party::notes(self, &address, first, read, state)
     }
 
     pub fn unfollow(&self) {

@@ -8,7 +8,7 @@ use vatkeep_sdk::prelude::*;
 use super::{Act, Courier, Escrow, Task, attempt::Event, round::Round};
 use crate::party::{Party, Role, recorded};
 
-/// How long the deal's own ledgers have. The log is never pruned, so it gets no end that they confirm in time.
+/// How long the deal's own ledgers have. The log gets no end that they confirm in time.
 const GRACE: Duration = Duration::from_millis(500);
 
 #[record(compact)]

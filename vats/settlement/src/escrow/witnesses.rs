@@ -2,7 +2,7 @@
 //! the facts. No try ends for a witness's failure.
 //!
 //! Once a ledger has refused or been silent for a second, or if there is none to ask, the facts also go in the log, so that the
-//! directory is their witness. The log is never pruned, so each search tries a ledger first. An escrow that has no directory
+//! directory is their witness. The log keeps them longer, so each search tries a ledger first. An escrow that has no directory
 //! then does without, as does one that has nothing at all elsewhere. Its log says when it begins and ceases to, so that it does not open by itself on a backup that
 //! may lack such tries.
 

@@ -363,7 +363,9 @@ impl Ledger {
             Ok(())
         });
         (self.feed, self.statement) = (feed, statement);
-        pruned.map(|pruned| Pruned { done: self.forget_slice() && pruned.done, ..pruned })
+        let (pruned, horizon) = (pruned?, self.retention.horizon(&mut self.clocks));
+        let is_forgotten = self.forget_slice();
+        Ok(Pruned { done: party::strike_slice(self, horizon)? && is_forgotten && pruned.done, ..pruned })
     }
 
     /// Sets how long after a try's end `prune` keeps its terms, and its ID if that is dated.
@@ -502,8 +504,13 @@ impl Ledger {
 
     /// For the vat at `address`, which has the rows up to `read`. `prune` spares the later ones from now on.
     pub fn notes(&self, address: String, first: u64, read: u64) -> Result<Notes> {
-        let (notes, more) = self.party().update(|party| party.serve_companion(&address, first, read))?;
-        Ok(Notes { notes, more, whole: self.is_open(), pruned: self.feed.pruned(), eras: party::eras(self) })
+        let state = (self.is_open(), self.feed.pruned());
+        party::notes(self, &address, first, read, state)
+    }
+
+    /// For that vat, which needs these notes no more.
+    pub fn drop_notes(&self, ids: Vec<u64>) -> Result<()> {
+        party::drop_notes(self, &ids)
     }
 
     /// For that vat. It outlasts the ID's line.

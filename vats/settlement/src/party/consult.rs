@@ -6,6 +6,7 @@ use super::{
     DIRECTORY, Party, Role, Roll, SILENT, Tie, check_address, is_here,
     log::{Counts, decode},
     next_epoch, pause, recorded,
+    strike::ROW_BYTES,
     tentative::Tentative,
     waits,
 };
@@ -20,12 +21,12 @@ const BLIND_STEP: u64 = 16;
 /// While acts keep coming, as when many escrows connect, each page waits this long for more.
 const LINGER: Duration = Duration::from_millis(25);
 
-/// So much of an act counts as a row of a slice.
-const ROW_BYTES: usize = 1024;
 /// So many counterparties are asked whether the store is too old, and have so long to answer.
 const MOST_ASKED: usize = 16;
 const AGE_PATIENCE: Duration = Duration::from_secs(2);
 const TOO_OLD: &str = "it has pruned settlements that this store lacks; restore a newer backup";
+
+const STRUCK: &str = "its log has been pruned of what this store lacks; restore a newer backup";
 
 const REPEAT: &str = "`connect` any newer counterparty again, repeat all other changes since the backup in their first order, \
                       such as a revocation, a freeze or a `split`, and call `open_without` with \"directory\"";
@@ -185,6 +186,7 @@ impl Party {
         (self.stage, self.turn, self.is_vouched_for, self.is_alone) = (Stage::Asking, None, false, false);
         self.tentative = Tentative::No;
         self.set_fetched(0);
+        self.forget_pages();
         self.wait(&waits::directory(), SILENT, false);
     }
 
@@ -223,7 +225,7 @@ impl Party {
             );
             self.set_recovery_key(key)?;
             self.counts = Counts { late_acts: self.counts.late_acts, ..Counts::default() };
-            self.claim = Claim::default();
+            (self.claim, self.striking, self.rewriting) = Default::default();
             self.eras.clear();
         }
         if is_heir || !is_same {
@@ -245,7 +247,7 @@ impl Party {
     }
 
     fn become_sure(&mut self) {
-        (self.stage, self.predates_log) = (Stage::Sure, false);
+        (self.stage, self.predates_log, self.striking.lacks_some) = (Stage::Sure, false, false);
         self.end_wait(&waits::directory());
         self.note_unrecorded();
         self.append_late_acts();
@@ -254,7 +256,8 @@ impl Party {
 
     fn has_work(&self) -> bool {
         !self.is_listening()
-            || self.is_sure() && (self.has_unrecorded() || self.tentative == Tentative::Ending)
+            || self.is_sure()
+                && (self.has_unrecorded() || self.tentative == Tentative::Ending || self.has_stale_page())
     }
 
     fn is_turn(&self, turn: Turn) -> bool {
@@ -265,6 +268,8 @@ impl Party {
     fn next_step(&mut self, turn: Turn) -> Option<(Stage, Option<String>)> {
         if self.is_turn(turn) && !self.has_work() {
             self.turn = None;
+            self.clear_unrecorded();
+        } else if self.is_turn(turn) && self.is_sure() && !self.has_unrecorded() {
             self.clear_unrecorded();
         }
         let directory = self.directory.clone().filter(|_| !self.is_alone || self.is_sure());
@@ -432,9 +437,17 @@ impl Turn {
     }
 
     async fn record<R: Role>(self, this: Ref<R>, party: Ref<Party>, registry: Ref<Registry>) -> Result<()> {
+        let rewrite = party.update(Party::next_rewrite);
         let (upload, waiting) = party.update(Party::upload);
         let (end, is_last) = (upload.page.end(), upload.is_last);
+        let rewritten = rewrite.as_ref().map(|it| registry.rewrite(upload.identity, &upload.branches, &it.0));
         let answer = registry.record(upload).await;
+        if let Some(((page, is_full), rewritten)) = rewrite.zip(rewritten) {
+            let rewritten = rewritten.await;
+            if self.check(party).is_ok() {
+                party.update(|party| party.end_rewrite(&page, is_full, &rewritten));
+            }
+        }
         let (acts, witness) = match self.check(party).and(answer) {
             Ok(answer) => answer,
             Err(error) => {
@@ -446,6 +459,7 @@ impl Turn {
         let witness = witness.cast();
         if party.update(|party| party.witness.replace(witness)) != Some(witness) {
             this.read(|role| role.watch(witness));
+            party.update(Party::forget_pages);
         }
         party.update(|party| {
             party.counts.recorded = acts.min(end);
@@ -468,20 +482,26 @@ impl Turn {
 /// Late acts have been done, but a fetched one may have undone them.
 fn replay_slice<R: Role>(role: &mut R, mut late: u64) -> Result<()> {
     let (party, mut rows) = (role.party(), 0);
+    ensure!(party.read(|party| party.is_alone || !party.striking.lacks_some), "{STRUCK}");
     late = late.max(party.read(|party| party.late_acts.iter().next().map_or(0, |(first, _)| first)));
     while rows < SLICE_ROWS {
-        let (act, is_late) = party.read(|party| match party.counts {
-            Counts { done, acts, .. } if done < acts => (party.acts.get(&done), false),
-            _ => (party.late_acts.get(&late), true),
+        let (number, act) = party.read(|party| {
+            let Counts { done, acts, .. } = party.counts;
+            match party.acts.iter_from(&done).next().filter(|(number, _)| *number < acts) {
+                Some((number, act)) => (Some(number), Some(act)),
+                None => (None, party.late_acts.get(&late)),
+            }
         });
         let Some(act) = act else {
-            party.update(|party| party.stage = Stage::Meeting(Tie::default()));
+            party.update(|party| {
+                (party.counts.done, party.stage) = (party.counts.acts, Stage::Meeting(Tie::default()))
+            });
             return Ok(());
         };
         rows += role.replay(decode(&act)?, party.read(|party| party.is_alone))? + act.len() / ROW_BYTES;
-        late += u64::from(is_late);
+        late += u64::from(number.is_none());
         party.update(|party| {
-            party.counts.done += u64::from(!is_late);
+            party.counts.done = number.map_or(party.counts.acts, |it| it + 1);
             party.stage = Stage::Replaying(late);
         });
     }

@@ -6,10 +6,15 @@ use chacha20poly1305::{
 };
 use vatkeep_sdk::{prelude::*, serde::de::DeserializeOwned};
 
-use super::{Party, Role, consult::Stage};
-use crate::directory::{LogPage, Upload};
+use super::{Party, Role, consult::Stage, strike::Struck};
+use crate::{
+    directory::{LogPage, Upload},
+    packing::pack,
+};
 
 const PAGE_BYTES: usize = 32 << 10;
+/// Begins a page from which acts are struck. It is no number, so version 0.7 asks for an upgrade.
+const HAS_GAPS: [u8; 10] = [0xff; 10];
 const NONCE_BYTES: usize = 12;
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -110,21 +115,35 @@ impl Party {
         ChaCha20Poly1305::new_from_slice(&self.key[..32]).expect("a key's length is checked")
     }
 
-    /// The next page for the directory, and whom to tell once it has that.
-    pub(super) fn upload(&mut self) -> (Upload, Option<Resolver<()>>) {
-        let (first, mut bytes) = (self.counts.recorded, 0);
-        let rest = self.acts.iter_from(&first).take_while(|(number, _)| *number < self.counts.acts);
-        let fits = |act: &Bytes| {
-            let has_room = bytes < PAGE_BYTES;
+    /// The number after the last act that fits in a page, or else `most`.
+    pub(super) fn end_of_page(&self, first: u64, most: u64) -> u64 {
+        let (most, mut bytes) = (most.min(first + u64::from(u32::MAX)), 0);
+        let is_past = |(number, act): &(u64, Bytes)| {
+            let is_full = bytes >= PAGE_BYTES;
             bytes += act.len();
-            has_room
+            is_full || *number >= most
         };
-        let acts: Vec<_> = rest.map(|(_, act)| act).take_while(fits).collect();
+        self.acts.iter_from(&first).find(is_past).map_or(most, |(number, _)| number.min(most))
+    }
+
+    pub(super) fn seal(&self, first: u64, end: u64) -> LogPage {
+        let acts = Vec::from_iter(self.acts.iter_from(&first).take_while(|(number, _)| *number < end));
+        let count = (end - first) as u32;
+        let body = match acts.len() == count as usize {
+            true => pack(&Vec::from_iter(acts.iter().map(|(_, act)| act))).to_vec(),
+            false => [&HAS_GAPS[..], &pack(&(count, self.striking.struck, acts))].concat(),
+        };
         let nonce: [u8; NONCE_BYTES] =
             *[random(), random()].map(u64::to_le_bytes).as_flattened().first_chunk().expect("it is longer");
-        let payload = Payload { msg: &crate::packing::pack(&acts), aad: &page_label(first) };
+        let payload = Payload { msg: &body, aad: &page_label(first) };
         let sealed = self.cipher().encrypt(&nonce.into(), payload).expect("a page is short");
-        let page = LogPage { first, count: acts.len() as u32, sealed: [&nonce[..], &sealed].concat().into() };
+        LogPage { first, count, sealed: [&nonce[..], &sealed].concat().into() }
+    }
+
+    /// The next page for the directory, and whom to tell once it has that.
+    pub(super) fn upload(&mut self) -> (Upload, Option<Resolver<()>>) {
+        let first = self.counts.recorded;
+        let page = self.seal(first, self.end_of_page(first, self.counts.acts.max(first)));
         let is_last = page.end() == self.counts.acts;
         self.must_record &= !is_last;
         let (identity, branches, insists) = (self.identity, self.branches.clone(), self.is_alone);
@@ -138,15 +157,29 @@ impl Party {
             self.cipher().decrypt(nonce.into(), Payload { msg, aad: &page_label(page.first) }).ok()
         };
         let body = page.sealed.split_first_chunk().and_then(open);
-        let acts: Vec<Bytes> = decode(&body.ok_or("its log does not open with this recovery key")?)?;
-        ensure!(page.first <= self.counts.acts && acts.len() == page.count as usize, "its log has a gap");
-        for act in acts.iter().skip((self.counts.acts - page.first) as usize) {
+        let body = body.ok_or("its log does not open with this recovery key")?;
+        let (count, struck, acts): (u32, Struck, Vec<(u64, Bytes)>) = match body.strip_prefix(&HAS_GAPS) {
+            Some(rest) => decode(rest)?,
+            None => {
+                let acts: Vec<Bytes> = decode(&body)?;
+                (acts.len() as u32, Struck::default(), (page.first..).zip(acts).collect())
+            }
+        };
+        let known = self.counts.acts;
+        ensure!(page.first <= known && count == page.count, "its log has a gap");
+        self.striking.lacks_some |= known < page.end() && struck.are_missed_after(self.counts.done);
+        self.striking.struck = self.striking.struck.max(struck);
+        // One that takes another's place may have begun a log of its own.
+        for (number, _) in Vec::from_iter(self.acts.iter_from(&known)) {
+            self.acts.remove(&number);
+        }
+        for (number, act) in acts.iter().filter(|(number, _)| *number >= known) {
             if let Some((late, _)) = self.late_acts.iter().next().filter(|(_, late)| late == act) {
                 self.late_acts.remove(&late);
             }
-            self.acts.insert(&self.counts.acts, act);
-            self.counts.acts += 1;
+            self.acts.insert(number, act);
         }
+        self.counts.acts = known.max(page.end());
         Ok(())
     }
 

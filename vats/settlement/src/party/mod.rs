@@ -9,6 +9,8 @@ mod consult;
 mod gifts;
 mod log;
 mod notes;
+mod rewrite;
+mod strike;
 mod tentative;
 mod waits;
 
@@ -17,7 +19,8 @@ pub use gifts::Deed;
 pub(crate) use gifts::{Gift, Kind, Rank, era, give, id_of, new_deed, revive, revoke_id, take_back};
 pub(crate) use log::{await_log, recorded};
 pub use notes::Notes;
-pub(crate) use notes::{Note, eras, note};
+pub(crate) use notes::{Note, drop_notes, note, notes};
+pub(crate) use strike::{Life, Needs, strike_slice};
 pub(crate) use tentative::{confirm, confirm_for};
 use vatkeep_sdk::{
     Object,
@@ -53,6 +56,7 @@ pub(crate) trait Role: Object {
     /// Does an act again, which must do no harm if it has been done. Returns about how many rows that took. It fails if the
     /// act shows that something is lost for good, unless the operator `insists`.
     fn replay(&mut self, act: Self::Act, insists: bool) -> Result<usize>;
+    fn life(&self, act: Self::Act) -> Life;
     /// A slice of them, each with the counterparty's last known epoch.
     fn ties(&self, after: Option<&Tie>) -> Vec<(Tie, u64)>;
     /// Another party says that it has this tie, which may have been forgotten here.
@@ -107,6 +111,16 @@ pub(crate) trait Role: Object {
 pub struct Party {
     /// The log, from 0.
     acts: Map<u64, Bytes>,
+    /// The acts that may be [struck](strike), by subject, and the subjects by when to look at them.
+    #[map(name = "subjects")]
+    subjects: Map<(String, u64), ()>,
+    #[map(name = "ripening")]
+    ripening: Map<(Time, u64), strike::Ripening>,
+    /// The start of each [rewritten](rewrite) page by its end, and the starts of those that have struck acts.
+    #[map(name = "pages")]
+    pages: Map<u64, u64>,
+    #[map(name = "stale_pages")]
+    stale_pages: Map<u64, ()>,
     /// Acts since a restore, which must come after those that are yet to be fetched.
     late_acts: Map<u64, Bytes>,
     waits: Map<Tie, waits::Wait>,
@@ -118,6 +132,9 @@ pub struct Party {
     /// Those of its companion, from 0, and their IDs.
     notes: Map<u64, Bytes>,
     note_ids: Map<u64, ()>,
+    /// In place of `note_ids`, from version 0.8 on.
+    #[map(name = "note_places")]
+    note_places: Map<u64, u64>,
     noted: u64,
     companion: Option<notes::Companion>,
     directory: Option<String>,
@@ -163,6 +180,10 @@ pub struct Party {
     /// For those who wait until it is sure.
     #[serde(default, rename = "sureness", skip_serializing_if = "Option::is_none")]
     sureness: Option<(Promise<()>, Resolver<()>)>,
+    #[serde(default, rename = "striking", skip_serializing_if = "crate::is_default")]
+    striking: strike::Striking,
+    #[serde(default, rename = "rewriting", skip_serializing_if = "crate::is_default")]
+    rewriting: rewrite::Rewriting,
 }
 
 #[methods]

@@ -40,6 +40,7 @@ mod room;
 mod settling;
 mod stopped;
 mod storms;
+mod struck;
 mod upgrade;
 mod waiting;
 mod witnessed;

@@ -4,15 +4,36 @@ use vatkeep_sdk::prelude::*;
 
 use crate::{
     escrow::{
-        Escrow,
+        Act, Escrow,
         attempt::{Event, Terms, Try},
         witnessed::{Fact, IN_LOG},
     },
     id::Id,
     packing::unpack,
+    party::{Life, Needs},
 };
 
 impl Escrow {
+    pub(super) fn life_of(&self, act: Act) -> Life {
+        let of_tries = |numbers: Vec<u64>| Life::While {
+            // Each try of an act counts, so no two acts share a subject unless they have the same tries.
+            subject: format!("tries {}", blake3::hash(&crate::packing::pack(&numbers))),
+            is_kept: numbers.iter().any(|number| self.attempt(*number).is_some()),
+            needed_by: Needs::All,
+        };
+        match act {
+            Act::Note(note) => note.life(),
+            Act::Facts(_, facts) => of_tries(facts.iter().map(|it| it.0).collect()),
+            Act::Ended(ends) => of_tries(ends.iter().map(|it| it.0).collect()),
+            Act::File(id, _) => Life::While {
+                is_kept: self.files.status(&id).is_some(),
+                subject: format!("file {id}"),
+                needed_by: Needs::OlderStores,
+            },
+            _ => Life::Lasting,
+        }
+    }
+
     /// This and the next return how many legs it has.
     pub(super) fn replay_funded(&mut self, number: u64, logged: &[u8]) -> usize {
         self.earlier.unmarked.insert(&number, &true);

@@ -301,6 +301,10 @@ impl Role for Escrow {
         Ok(1)
     }
 
+    fn life(&self, act: Act) -> crate::party::Life {
+        self.life_of(act)
+    }
+
     fn ties(&self, after: Option<&Tie>) -> Vec<(Tie, u64)> {
         let links = self.links.after(after.map(|tie| &tie.1));
         let met = links.filter(|(_, link)| !link.address.is_empty() || link.standing.is_stranger);

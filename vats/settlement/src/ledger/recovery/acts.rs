@@ -9,7 +9,7 @@ use crate::{
         Connection, ConnectionNo, HoldResolution, Ledger, Screening, Terms, TryName, controls::Control,
         door::Joiner, mandate::State, records::Held, recount::Cut,
     },
-    party::{Gift, Note, Party, Role, Tie},
+    party::{Gift, Life, Needs, Note, Party, Role, Tie},
     wire::{End, Move},
 };
 
@@ -84,6 +84,20 @@ impl From<Gift> for Act {
 }
 
 impl Ledger {
+    pub(super) fn life_of(&self, act: Act) -> Life {
+        match act {
+            Act::Note(note) => note.life(),
+            Act::Await(account, id) => Life::Of(format!("await {account} {id}")),
+            Act::EndAwait(account, id) => Life::Ends(format!("await {account} {id}")),
+            Act::Memo((hook, id), _, until) => Life::While {
+                subject: format!("memo {until} {hook} {id}"),
+                is_kept: now() <= Time(until),
+                needed_by: Needs::Nobody,
+            },
+            _ => Life::Lasting,
+        }
+    }
+
     pub(super) fn redo(&mut self, act: Act, insists: bool) -> Result<usize> {
         match act {
             Act::Upgraded(accounts) => {

@@ -119,6 +119,10 @@ impl Role for Ledger {
         self.redo(act, insists)
     }
 
+    fn life(&self, act: Act) -> crate::party::Life {
+        self.life_of(act)
+    }
+
     fn ties(&self, after: Option<&Tie>) -> Vec<(Tie, u64)> {
         let living = self.connections.after(after).filter(|(_, it)| it.lack != Lack::Escrow);
         living.take(SLICE_ROWS).map(|(tie, it)| (tie, it.epoch.max(it.floor))).collect()

@@ -1,0 +1,63 @@
+//! Deleting what has ended, and with a queued payment its notes, which its ledger and the directory keep too.
+//!
+//! An old backup may still have such a payment as queued. So the notes stay until its deadline, unless it has a line.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Bank, Note, OrderKey, log::State};
+use crate::{SLICE_ROWS, messages::Outcome};
+
+/// The IDs of a queued payment's notes, in their order, and the latest deadline that they give.
+#[record(compact)]
+#[derive(Default)]
+pub(super) struct Noted {
+    ids: Vec<u64>,
+    deadline: Time,
+}
+
+impl Bank {
+    pub(super) fn file_note(&mut self, note: &Note, id: u64) {
+        if let Note::State(_, State::Order { key, outcome, deadline: Some(deadline), .. }) = note
+            && let Some(mut noted) =
+                self.noted.get(key).or((*outcome == Outcome::Queued).then(Noted::default))
+        {
+            noted.ids.push(id);
+            noted.deadline = noted.deadline.max(Time(*deadline));
+            self.noted.insert(key, &noted);
+        }
+    }
+
+    /// Returns whether there was nothing to delete.
+    pub(super) fn prune_slice(&mut self, before: Time) -> bool {
+        let old = Vec::from_iter(self.ended.iter().take_while(|(key, _)| key.0 < before).take(SLICE_ROWS));
+        for (key, (account, id)) in &old {
+            self.ended.remove(key);
+            match account {
+                Some(account) => self.prune_order(&(*account, id.clone()), key.1),
+                None => self.prune_request(id),
+            }
+        }
+        let is_done = self.drop_spent_notes() && old.is_empty();
+        is_done && self.history.update(|it| it.prune(before)) && self.notices.update(|it| it.prune(before))
+    }
+
+    fn prune_order(&mut self, key: &OrderKey, serial: u64) {
+        let is_paid = self.orders.get(key).is_some_and(|it| it.payment.outcome == Outcome::Committed);
+        self.forget_order(key);
+        if !self.orders.contains(key)
+            && let Some(Noted { ids, deadline }) = self.noted.remove(key)
+        {
+            self.spent_notes.insert(&(if is_paid { Time(0) } else { deadline }, serial), &ids);
+        }
+    }
+
+    fn drop_spent_notes(&mut self) -> bool {
+        let due =
+            Vec::from_iter(self.spent_notes.iter().take_while(|(key, _)| key.0 < now()).take(SLICE_ROWS));
+        due.iter().for_each(|(key, _)| _ = self.spent_notes.remove(key));
+        for ids in Vec::from_iter(due.iter().flat_map(|(_, ids)| ids)).chunks(2 * SLICE_ROWS) {
+            _ = self.place.party.call::<()>("drop_notes", (ids,));
+        }
+        due.is_empty()
+    }
+}

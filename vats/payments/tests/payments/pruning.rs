@@ -1,0 +1,115 @@
+//! A scheme that exports and prunes all the time, and keeps terms for an hour.
+
+use vatkeep_testkit::admin::Command;
+
+use crate::{queues::dated, *};
+
+impl Scheme<'_> {
+    fn keep_for_an_hour(&self) {
+        let ms = HOUR.as_millis() as u64;
+        self.centre.escrow.keep_for(ms).wait().unwrap();
+        self.ledgers.iter().for_each(|it| it.keep_for(ms).wait().unwrap());
+    }
+
+    /// Payments of every kind, which take 20 from the first account. Returns the queued ones that are paid.
+    fn trade(&self) -> Vec<Order> {
+        let queue = Some(Queueing { deadline: self.world.now() + HOUR / 6, priority: 0 });
+        let kinds = [("south", 1, queue), ("south", 1, None), ("north", 1, None), ("west", 1, queue)];
+        let ends = [("suoth", 1, queue), ("south", 5000, None), ("south", 5000, queue)];
+        let all = (0..).zip([kinds; 5].concat().into_iter().chain(ends));
+        let orders = Vec::from_iter(all.map(|(nth, (to, amount, queue))| Order {
+            queue,
+            ..order_to(&dated(self.world, nth), to, 2, amount)
+        }));
+        orders.iter().for_each(|it| _ = self.banks[0].pay(it).wait().unwrap());
+        Vec::from_iter(orders.into_iter().take(20).filter(|it| it.queue.is_some()))
+    }
+
+    fn prune_all(&self) {
+        let Centre { hub, escrow, .. } = self.centre;
+        self.world.advance(HOUR / 2);
+        let window = hub.window(None).wait().unwrap().number;
+        hub.close_window(window).wait().unwrap();
+        while !hub.prune(window).wait().unwrap() {}
+        (0..3).for_each(|bank| self.prune_bank(bank));
+        let end = escrow.outcomes(None, Some(1000), None).wait().unwrap().next.unwrap();
+        while !escrow.prune(&end).wait().unwrap().done {}
+        for ledger in self.ledgers {
+            let end = ledger.statement(None, Some(1000)).wait().unwrap().next.unwrap();
+            while !ledger.prune(&end).wait().unwrap().done {}
+        }
+        self.world.advance(A_WHILE);
+    }
+
+    /// At each bank, the hub and the directory, after so many more rounds.
+    fn rows_after(&self, rounds: usize) -> [u64; 5] {
+        for _ in 0..rounds {
+            self.trade();
+            self.prune_all();
+        }
+        let [north, south, west] = self.kernels;
+        [north, south, west, self.centre.kernel, self.directory]
+            .map(|it| self.world.status(it).rows.map_entries)
+    }
+}
+
+#[test]
+fn dated_payments_leave_no_row_at_any_party() {
+    const ROUNDS: u64 = 6;
+    /// A closed window keeps its positions, its count and its cut's try, and its note is in three maps.
+    const OF_A_WINDOW: u64 = 7;
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.keep_for_an_hour();
+    let (before, after) = (scheme.rows_after(10), scheme.rows_after(ROUNDS as usize));
+    let windows = [0, 0, 0, OF_A_WINDOW * ROUNDS, ROUNDS];
+    assert!((0..5).all(|it| after[it] <= before[it] + windows[it]), "{before:?} became {after:?}");
+}
+
+#[test]
+fn a_pruned_log_gives_back_what_is_open_and_pays_nothing_twice() {
+    for loss in ["bank", "directory", "vat"] {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        scheme.keep_for_an_hour();
+        let of_directory = world.backup(scheme.directory);
+        let queue = Some(Queueing { deadline: world.now() + 24 * HOUR, priority: 0 });
+        let [open, cancelled] = [250, 251].map(|end| Order {
+            account: 3,
+            queue,
+            ..order_to(&dated(&world, end), "west", 1, 2000)
+        });
+        [&open, &cancelled].iter().for_each(|it| _ = scheme.banks[0].pay(*it).wait().unwrap());
+        scheme.banks[0].cancel(3, &cancelled.id).wait().unwrap();
+        let mut paid = scheme.trade();
+        scheme.rows_after(7);
+        if loss == "directory" {
+            scheme.restore(&[(scheme.directory, of_directory)]);
+        }
+        let backups = scheme.back_up(NORTH);
+        paid.extend(scheme.trade());
+        scheme.banks[0].set_aliases(vec![alias("al", 2, "Al")]).wait().unwrap();
+        scheme.prune_all();
+        let (before, north) = (scheme.balances(), scheme.kernels[0]);
+        scheme.restore(&backups);
+        if loss == "vat" {
+            world.admin(north, Command::Terminate { vat: "bank".into() }).unwrap();
+            scheme.banks[0] = world.deploy(north, "bank", bank::run, (scheme.ledgers[0].reference(),));
+        }
+
+        let bank = scheme.banks[0];
+        for order in &paid {
+            let said = fate(bank.pay(Order { queue, ..order.clone() }).wait());
+            assert!(
+                matches!(&*said, "committed" | "error: too_old" | "error: paid_before"),
+                "{loss}: {said}"
+            );
+        }
+        assert_ne!(fate(bank.pay(&cancelled).wait()), "queued", "{loss}");
+        assert_eq!(scheme.balances(), before, "{loss}");
+        scheme.banks[1].check_payee("al@north", None).wait().unwrap();
+        scheme.banks[2].pay(order_to("funds", "north", 3, 1000)).wait().unwrap();
+        let open = bank.payment(3, &open.id, Some(true)).wait().unwrap().unwrap();
+        assert_eq!(open.outcome, Outcome::Committed, "{loss}");
+    }
+}
