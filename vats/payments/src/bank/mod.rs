@@ -153,7 +153,7 @@ pub struct Bank {
     #[map(name = "noted")]
     noted: Map<OrderKey, pruning::Noted>,
     #[map(name = "spent_notes")]
-    spent_notes: Map<(Time, u64), Vec<u64>>,
+    spent_notes: Map<(Time, u64), pruning::Spent>,
     /// The IDs of the queued orders whose offers the ledger [may take](turns).
     #[map(name = "left")]
     left: Map<Turn, String>,

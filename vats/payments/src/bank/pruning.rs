@@ -15,6 +15,9 @@ pub(super) struct Noted {
     deadline: Time,
 }
 
+/// Those IDs once it is pruned, and its key unless it was paid.
+pub(super) type Spent = (Vec<u64>, Option<OrderKey>);
+
 impl Bank {
     pub(super) fn file_note(&mut self, note: &Note, id: u64) {
         if let Note::State(_, State::Order { key, outcome, deadline: Some(deadline), .. }) = note
@@ -47,15 +50,23 @@ impl Bank {
         if !self.orders.contains(key)
             && let Some(Noted { ids, deadline }) = self.noted.remove(key)
         {
-            self.spent_notes.insert(&(if is_paid { Time(0) } else { deadline }, serial), &ids);
+            let (time, unpaid) = if is_paid { (Time(0), None) } else { (deadline, Some(key.clone())) };
+            self.spent_notes.insert(&(time, serial), &(ids, unpaid));
         }
     }
 
     fn drop_spent_notes(&mut self) -> bool {
         let due =
             Vec::from_iter(self.spent_notes.iter().take_while(|(key, _)| key.0 < now()).take(SLICE_ROWS));
-        due.iter().for_each(|(key, _)| _ = self.spent_notes.remove(key));
-        for ids in Vec::from_iter(due.iter().flat_map(|(_, ids)| ids)).chunks(2 * SLICE_ROWS) {
+        for (place, (_, unpaid)) in &due {
+            self.spent_notes.remove(place);
+            // If it was refused, the ledger has no try with which to forget that it was awaited.
+            if let Some(key) = unpaid.as_ref().filter(|it| !self.orders.contains(it) && !self.is_arriving(it))
+            {
+                _ = self.place.party.call::<()>("end_await", (key.0, &key.1));
+            }
+        }
+        for ids in Vec::from_iter(due.iter().flat_map(|(_, (ids, _))| ids)).chunks(2 * SLICE_ROWS) {
             _ = self.place.party.call::<()>("drop_notes", (ids,));
         }
         due.is_empty()

@@ -532,6 +532,15 @@ impl Ledger {
         Ok(state)
     }
 
+    /// For that vat, which has no such order any more.
+    pub fn end_await(&mut self, account: u64, id: String) -> Result<()> {
+        let key = (account, check_id(&id).map(|()| Id::of(&id).to_string())?);
+        if self.keys.awaited_ids.remove(&key).is_some() {
+            self.log(&Act::EndAwait(account, key.1));
+        }
+        Ok(())
+    }
+
     /// For that vat. An offer under this ID must leave the account so much. At `i64::MAX` it is not taken at all.
     pub fn keep_back(&mut self, account: u64, id: String, amount: i64) -> Result<()> {
         check_id(&id).map(|()| self.set_kept_back(account, &Id::of(&id), amount))

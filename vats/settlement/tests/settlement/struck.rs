@@ -6,7 +6,7 @@ impl Enrolled<'_> {
     fn prune_log(&self) {
         for _ in 0..3 {
             self.world.advance(A_WHILE);
-            self.prune_all();
+            self.export();
         }
         self.world.advance(A_WHILE);
     }
@@ -33,8 +33,10 @@ fn the_directory_keeps_what_it_has_witnessed_only_as_long_as_the_escrow() {
     market.export();
     world.advance(A_WHILE);
     assert!(market.directorys_rows() >= before + 700);
+    market.prune_all();
     market.prune_log();
-    assert!(market.directorys_rows() <= before);
+    // Each party's `keep_for` may have a page.
+    assert!(market.directorys_rows() <= before + 3);
 
     let late = back_up(&world, &[market.hub]);
     market.pay_inside(700..710);
@@ -51,6 +53,8 @@ fn a_pruned_file_leaves_the_log_and_all_else_stays_through_any_loss_of_the_direc
         let world = World::new();
         let mut market = Enrolled::new(&world);
         let (key, before) = (market.escrow.recovery_key().wait().unwrap(), market.directorys_rows());
+        // The ledgers keep all, so that the escrow can be rebuilt.
+        market.escrow.keep_for(0).wait().unwrap();
         let mut of_directory = Vec::new();
         for round in 0..6 {
             // Lasting acts, so that the log has several pages.
@@ -63,12 +67,7 @@ fn a_pruned_file_leaves_the_log_and_all_else_stays_through_any_loss_of_the_direc
             if round == 2 {
                 of_directory = back_up(&world, &[market.home]);
             }
-            // The ledgers keep all, so that the escrow can be rebuilt.
-            market.escrow.keep_for(0).wait().unwrap();
-            (0..3).for_each(|_| {
-                world.advance(A_WHILE);
-                market.export();
-            });
+            market.prune_log();
             match (round, loss) {
                 (4, 1) => restore(&world, &of_directory),
                 (4, 2) => {
@@ -79,7 +78,8 @@ fn a_pruned_file_leaves_the_log_and_all_else_stays_through_any_loss_of_the_direc
             }
         }
         world.advance(A_WHILE);
-        assert!(market.directorys_rows() <= before + 10, "{loss}: {}", market.directorys_rows() - before);
+        // The notes came in 48 pages, and fill five. A roll call leaves rows of its own.
+        assert!(market.directorys_rows() <= before + if loss == 0 { 5 } else { 17 }, "{loss}");
 
         world.wipe(market.hub);
         market.market.escrow = world.deploy(market.hub, "escrow", escrow::run, ());
