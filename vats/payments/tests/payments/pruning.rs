@@ -28,6 +28,7 @@ impl Scheme<'_> {
     fn prune_all(&self) {
         let Centre { hub, escrow, .. } = self.centre;
         self.world.advance(HOUR / 2);
+        self.banks[0].balance_at(1, Time(self.world.now().0 - 1)).wait().unwrap();
         let window = hub.window(None).wait().unwrap().number;
         hub.close_window(window).wait().unwrap();
         while !hub.prune(window).wait().unwrap() {}

@@ -19,6 +19,8 @@ pub(crate) enum Life {
     /// Until a later one `Ends` this subject.
     Of(String),
     Ends(String),
+    /// It takes the place of its subject's earlier ones.
+    Replaces(String),
     /// Until the party has pruned its subject.
     While {
         subject: String,
@@ -135,6 +137,12 @@ impl Party {
             Life::Of(subject) => subject,
             Life::Ends(subject) => {
                 self.ripening.insert(&(now(), number), &(subject.clone(), Some(number)));
+                subject
+            }
+            Life::Replaces(subject) => {
+                if let Some(last) = number.checked_sub(1) {
+                    self.ripening.insert(&(now(), number), &(subject.clone(), Some(last)));
+                }
                 subject
             }
             Life::While { subject, .. } => {

@@ -89,6 +89,7 @@ impl Ledger {
             Act::Note(note) => note.life(),
             Act::Await(account, id) => Life::Of(format!("await {account} {id}")),
             Act::EndAwait(account, id) => Life::Ends(format!("await {account} {id}")),
+            Act::Floor(_) => Life::Replaces("floor".to_owned()),
             Act::Memo((hook, id), _, until) => Life::While {
                 subject: format!("memo {until} {hook} {id}"),
                 is_kept: now() <= Time(until),
