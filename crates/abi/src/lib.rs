@@ -205,6 +205,11 @@ pub trait Vm {
     /// No vat has the module now. The kernel loads it again before any further crank of it.
     fn unload(&mut self, _code: CodeId) {}
 
+    /// The store no longer has the module, so nothing of it need be kept.
+    fn purge(&mut self, code: CodeId) {
+        self.unload(code);
+    }
+
     /// Runs one crank. Returns its end and the fuel that it used.
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64);
 

@@ -254,6 +254,7 @@ impl Recovery {
         kernel.recall_room();
         kernel.start(boot.start, saved_at);
         kernel.with_clients(|clients| clients.load(stored_format));
+        kernel.with_vats(|vats| vats.seek_unused_code());
         kernel.offer_lost_urls();
         Ok(kernel)
     }

@@ -45,18 +45,39 @@ fn the_module_of_a_refused_deploy_is_unloaded() {
     assert_eq!(unloaded.0.take(), [CodeId(blake3::hash(b"other").into())]);
 }
 
+fn upgrade(module: &[u8]) -> Command {
+    let args = ClientValue { body: vec![0x80], refs: Vec::new() };
+    Command::Upgrade { vat: "app".into(), module: module.into(), args }
+}
+
+/// As TypeScript's: an interpreter, and a section with a program.
+fn program(text: &str) -> Vec<u8> {
+    [&b"<engine>".repeat(512)[..], &[0; 2048], b"\x0fvatkeep.program", text.as_bytes()].concat()
+}
+
 #[test]
-#[should_panic(expected = "the module is still stored")]
-fn known_issue_the_module_of_a_terminated_vat_stays_in_the_store() {
+fn a_module_leaves_the_store_once_no_vat_has_it_and_can_be_deployed_again() {
     let mut stored = None;
     let mut leader = Leader::new(Unloaded::default(), |checkpoint| stored.insert(checkpoint).clone());
-    leader.command(deploy(b"a module")).unwrap();
-    leader.command(Command::Terminate { vat: "app".into() }).unwrap();
-    let filler = leader.deploy("filler");
-    (0..100).for_each(|_| leader.call(filler, "fill"));
-
-    stored.unwrap().scan(&[], &mut |_, row| {
-        assert!(!row.ends_with(b"a module"), "the module is still stored");
-        true
-    });
+    let (mut stored, filler) = (stored.unwrap(), leader.deploy("filler"));
+    let mut kept_after = |command| {
+        leader.command(command).unwrap();
+        (0..100).for_each(|_| leader.call(filler, "fill"));
+        leader.crash_and_restart(Unloaded::default());
+        let mut kept = Vec::new();
+        stored.scan(&[], &mut |_, row| {
+            kept.extend(
+                ["<engine>", "<a>", "<b>", "<c>"].into_iter().filter(|it| row.ends_with(it.as_bytes())),
+            );
+            true
+        });
+        kept.sort_unstable();
+        kept.concat()
+    };
+    assert_eq!(kept_after(deploy(b"<a>")), "<a>");
+    assert_eq!(kept_after(upgrade(&program("<b>"))), "<b><engine>");
+    assert_eq!(kept_after(upgrade(&program("<c>"))), "<c><engine>");
+    assert_eq!(kept_after(upgrade(b"<a>")), "<a>");
+    assert_eq!(kept_after(Command::Terminate { vat: "app".into() }), "");
+    assert_eq!(kept_after(deploy(&program("<b>"))), "<b><engine>");
 }

@@ -67,6 +67,10 @@ impl Vm for Runner {
         self.sandbox.unload(code);
     }
 
+    fn purge(&mut self, code: CodeId) {
+        self.sandbox.purge(code);
+    }
+
     fn abandon(&mut self, vat: u32) {
         self.sandbox.abandon(vat);
     }

@@ -103,7 +103,7 @@ fn default_roster() -> PathBuf {
     "roster.toml".into()
 }
 
-fn default_code_cache() -> PathBuf {
+pub(crate) fn default_code_cache() -> PathBuf {
     "cache".into()
 }
 

@@ -110,11 +110,13 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
     let runtime = Builder::new_current_thread().enable_all().event_interval(TASKS_PER_LOOK).build()?;
     let roster = roster::Live::read(dir, &config)?;
     let (relays, relayed) = mpsc::unbounded_channel();
+    let (cache, is_shared) =
+        (dir.path().join(&config.code_cache), config.code_cache != crate::config::default_code_cache());
     let shared = Arc::new(Shared {
         members: watch::Sender::new(Arc::new(roster.members())),
         roster,
         copies: Mutex::new(config.copies.clone()),
-        compiler: Compiler::within(config.memory().budget_bytes, Some(dir.path().join(&config.code_cache)))
+        compiler: Compiler::within(config.memory().budget_bytes, Some(cache), is_shared)
             .map_err(|error| anyhow!(error))?,
         certificate: config
             .client_tls

@@ -24,13 +24,21 @@ const KEPT: Duration = Duration::from_hours(90 * 24);
 
 pub struct Cache {
     dir: PathBuf,
+    is_shared: bool,
 }
 
 impl Cache {
-    pub fn new(dir: PathBuf) -> Self {
+    pub fn new(dir: PathBuf, is_shared: bool) -> Self {
         // A failure is reported at each use.
         _ = make_private(&dir);
-        Self { dir }
+        Self { dir, is_shared }
+    }
+
+    /// Another kernel may still run it, so a shared file is left to grow old.
+    pub fn remove(&self, engine: &Engine, code: CodeId) {
+        if !self.is_shared {
+            _ = fs::remove_file(self.dir.join(name_of(engine, code).to_hex().as_str()));
+        }
     }
 
     /// A cache that cannot be read or written, as on a full disk, costs only time.
@@ -40,9 +48,7 @@ impl Cache {
         code: CodeId,
         compile: impl FnOnce() -> Result<Vec<u8>, String>,
     ) -> Result<Vec<u8>, String> {
-        let mut settings = DefaultHasher::new();
-        (engine.precompile_compatibility_hash(), rewrite::VERSION).hash(&mut settings);
-        let name = blake3::Hasher::new().update(&settings.finish().to_le_bytes()).update(&code.0).finalize();
+        let name = name_of(engine, code);
         let path = self.dir.join(name.to_hex().as_str());
         let warn =
             |error: &io::Error| tracing::warn!("cannot use {} in the code cache: {error}", path.display());
@@ -107,6 +113,12 @@ impl Cache {
             thread::sleep(Duration::from_millis(25));
         }
     }
+}
+
+fn name_of(engine: &Engine, code: CodeId) -> blake3::Hash {
+    let mut settings = DefaultHasher::new();
+    (engine.precompile_compatibility_hash(), rewrite::VERSION).hash(&mut settings);
+    blake3::Hasher::new().update(&settings.finish().to_le_bytes()).update(&code.0).finalize()
 }
 
 enum Found {

@@ -64,18 +64,19 @@ impl Compiler {
     /// Kernels that run as one user should share `cache_dir`. It is made if it is missing, and may be emptied at
     /// any time.
     pub fn new(cache_dir: Option<PathBuf>) -> Result<Self, String> {
-        Self::within(u64::MAX, cache_dir)
+        Self::within(u64::MAX, cache_dir, true)
     }
 
-    /// It compiles only as many modules at once as this much memory and the cores allow, but at least one.
-    pub fn within(memory_bytes: u64, cache_dir: Option<PathBuf>) -> Result<Self, String> {
+    /// It compiles only as many modules at once as this much memory and the cores allow, but at least one. Unless the cache
+    /// `is_shared`, a module that leaves the store leaves that too.
+    pub fn within(memory_bytes: u64, cache_dir: Option<PathBuf>, is_shared: bool) -> Result<Self, String> {
         if child::is_in_use() {
             child::check()?;
         }
         let linker = Engine::new(&config())
             .and_then(|engine| imports::linker(&engine))
             .map_err(|error| format!("cannot start wasmtime: {error:#}"))?;
-        let (cache, places) = (cache_dir.map(Cache::new), Places::within(memory_bytes));
+        let (cache, places) = (cache_dir.map(|dir| Cache::new(dir, is_shared)), Places::within(memory_bytes));
         Ok(Self(Arc::new(Shared { linker, cache, places, ready: Mutex::default() })))
     }
 
@@ -91,6 +92,10 @@ impl Compiler {
 
     pub(crate) fn forget(&self, code: CodeId) {
         self.ready().remove(&code);
+    }
+
+    pub(crate) fn purge(&self, code: CodeId) {
+        self.0.cache.iter().for_each(|cache| cache.remove(self.0.linker.engine(), code));
     }
 
     pub(crate) fn compiled(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {

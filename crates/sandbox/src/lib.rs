@@ -187,6 +187,11 @@ impl Vm for Sandbox {
         self.compiler.forget(code);
     }
 
+    fn purge(&mut self, code: CodeId) {
+        self.unload(code);
+        self.compiler.purge(code);
+    }
+
     fn abandon(&mut self, vat: u32) {
         self.asides.remove(&vat);
     }

@@ -156,6 +156,7 @@ impl Survey<'_> {
                 }
                 Work::DeadLetters { through } => format!("deleting dead letters through {through}"),
                 Work::Reindex { .. } => "looking for the objects of missing imports".to_owned(),
+                Work::UnusedCode => "deleting unused modules".to_owned(),
                 Work::CountCalls => "counting the open calls of an earlier version".to_owned(),
             };
             jobs.push(JobInfo { what, rows_done: job.rows_done });

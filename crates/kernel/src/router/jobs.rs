@@ -29,7 +29,7 @@ impl Kernel {
     }
 
     fn last_place_for(&mut self, work: Work) -> u64 {
-        let only_tidies = matches!(work, Work::Maps { .. } | Work::DeadLetters { .. });
+        let only_tidies = matches!(work, Work::Maps { .. } | Work::DeadLetters { .. } | Work::UnusedCode);
         self.ids.draw() + if only_tidies { TIDYING } else { 0 }
     }
 
@@ -47,6 +47,7 @@ impl Kernel {
             | Work::Watchers(..)
             | Work::EndPair { .. }
             | Work::CountCalls
+            | Work::UnusedCode
             | Work::Reindex { .. } => self.limits.step_rows(),
             Work::Listeners(_) | Work::Restarted(_) | Work::Terminate { .. } => self.limits.slice_rows,
         }
@@ -89,6 +90,7 @@ impl Kernel {
                 PairStep::of(self).delete_dead_letters(through, limit).then_some(work)
             }
             Work::Reindex { began, from } => self.with_pairs(|pairs| pairs.reindex(began, from)),
+            Work::UnusedCode => self.with_vats(|vats| vats.delete_unused_code(limit)).then_some(work),
             Work::CountCalls => ClientStep::of(self).count_calls(limit).then_some(work),
         };
         if let Some(work) = rest {
@@ -117,6 +119,7 @@ impl Kernel {
                 self.need_for_pairs(|pairs| pairs.need_to_sweep_ended(pair, step, from, &watched))
             }
             Work::DeadLetters { through } => _ = PairStep::of(self).first_dead_letters(through, limit),
+            Work::UnusedCode => VatStep::of(self).need_to_delete_unused_code(limit),
             Work::CountCalls => ClientStep::of(self).need_to_count_calls(limit),
             Work::Reindex { from, .. } => {
                 from.map(|from| self.graph.objects().slice(&from, 16 * limit, |_, _| {}));

@@ -405,6 +405,9 @@ impl VatStep<'_> {
             .suspended
             .slice(&CallId(from), limit, |id, call| found.extend((call.vat == vat).then_some(id.0)));
         found.into_iter().for_each(|id| self.end_terminated_call(CallId(id)));
+        if next.is_none() {
+            self.seek_unused_code();
+        }
         Some(Work::Terminate { vat, objects: next.is_none(), from: next.map_or(0, |next| next.0) })
     }
 

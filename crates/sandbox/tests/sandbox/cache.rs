@@ -82,3 +82,16 @@ fn a_module_that_is_refused_leaves_no_file() {
     let why = Compiler::new(Some(cache.clone())).unwrap().prepare(b"text").unwrap_err();
     assert!(why.contains("not a WebAssembly module") && files(&cache).is_empty(), "{why}");
 }
+
+#[test]
+fn a_module_that_leaves_the_store_leaves_a_cache_that_is_not_shared() {
+    use vatkeep_abi::Vm;
+    for is_shared in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let cache = dir.path().join("cache");
+        let compiler = Compiler::within(u64::MAX, Some(cache.clone()), is_shared).unwrap();
+        let code = compiler.prepare(&module("", "")).unwrap();
+        vatkeep_sandbox::Sandbox::new(compiler).purge(code);
+        assert_eq!(files(&cache).len(), usize::from(is_shared));
+    }
+}

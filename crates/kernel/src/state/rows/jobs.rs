@@ -46,6 +46,8 @@ pub(crate) enum Work {
     },
     /// Count the open calls that were admitted before format 4.
     CountCalls,
+    /// Delete the modules that nothing uses. Version 0.7 cannot read this.
+    UnusedCode,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]

@@ -57,6 +57,7 @@ impl VatStep<'_> {
             self.vats[vat].former_code = Some(former);
             self.unload_unused_code();
         }
+        self.seek_unused_code();
         Ok(())
     }
 

@@ -23,6 +23,7 @@ mod stint;
 mod surcharge;
 mod takeover;
 mod throttle;
+mod unused_code;
 
 use vatkeep_abi::{
     Code, CodeId, Effect, End, Level, MAX_TEXT_BYTES, Progress, Rejection, SCHEMA_KEY, SCHEMA_MAP,
@@ -63,6 +64,7 @@ pub(crate) struct Runner {
     pub helpers: round::Helpers,
     /// Each module's hash, and whether the VM has it yet.
     pub codes: Vec<(CodeId, bool)>,
+    search: Option<unused_code::Search>,
     pub parking: Parking,
     pub joins: Joins,
     asides: aside::Asides,
@@ -80,6 +82,7 @@ impl Runner {
             buffers: Buffers::default(),
             helpers: Default::default(),
             codes: Vec::new(),
+            search: None,
             parking: Parking::default(),
             joins: Joins::default(),
             asides: Default::default(),
