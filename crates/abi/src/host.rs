@@ -167,6 +167,20 @@ pub trait Host {
     fn map_prefetch(&mut self, _map: MapId, _key: Key<'_>) -> Result<(), Fault> {
         Ok(())
     }
+    /// Reads the entries at [packed](crate::packed) keys. The body of the answer has each one's, packed in turn.
+    fn map_get_many(&mut self, _map: MapId, _keys: &[u8]) -> Result<Value<'_>, Fault> {
+        Err(Fault("this host has no maps".into()))
+    }
+    /// Removes up to `most` entries from `from` on that come before `to`. Returns how many.
+    fn map_remove_range(
+        &mut self,
+        _map: MapId,
+        _from: Key<'_>,
+        _to: Key<'_>,
+        _most: u32,
+    ) -> Result<u32, Fault> {
+        Err(Fault("this host has no maps".into()))
+    }
     /// Sets an entry, or with `None` removes it.
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault>;
     /// The first entry at `from` or, unless `inclusive`, strictly after it.

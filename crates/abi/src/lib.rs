@@ -7,6 +7,7 @@
 pub mod batch;
 mod error;
 mod host;
+pub mod packed;
 
 pub use error::{Code, Effect, Rejection};
 pub use host::{AlarmId, Fault, Host, Key, LATER_HISTORY, Level, MapEntry, MapId, Raise, Settled};

@@ -244,6 +244,17 @@ impl Host for WasmHost {
         Ok(())
     }
 
+    fn map_get_many(&mut self, map: MapId, keys: &[u8]) -> Result<Value<'_>, Fault> {
+        let keys = raw_key(map, Key { object: None, bytes: keys });
+        // SAFETY: `ask` lends a buffer of that size.
+        let reply = self.reply.ask(|at, room| unsafe { imports::map_get_many(&keys, at, room) });
+        Ok(reply.map_or(Value { body: &[], refs: &[] }, |mut reply| reply.value()))
+    }
+
+    fn map_remove_range(&mut self, map: MapId, from: Key<'_>, to: Key<'_>, most: u32) -> Result<u32, Fault> {
+        Ok(imports::map_remove_range(&raw_key(map, from), &raw_key(map, to), most))
+    }
+
     #[inline]
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {
         match value {

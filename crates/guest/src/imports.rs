@@ -78,6 +78,9 @@ unsafe extern "C" {
 
     pub unsafe fn map_get(key: &RawKey<'_>, reply: *mut u32, room_bytes: usize) -> usize;
     pub safe fn map_prefetch(key: &RawKey<'_>);
+    /// The bytes of `keys` are [packed](vatkeep_abi::packed) keys.
+    pub unsafe fn map_get_many(keys: &RawKey<'_>, reply: *mut u32, room_bytes: usize) -> usize;
+    pub safe fn map_remove_range(from: &RawKey<'_>, to: &RawKey<'_>, most: u32) -> u32;
     pub safe fn map_set(key: &RawKey<'_>, value: &RawValue<'_>);
     pub safe fn map_remove(key: &RawKey<'_>);
     pub unsafe fn map_next(from: &RawKey<'_>, inclusive: u32, reply: *mut u32, room_bytes: usize) -> usize;

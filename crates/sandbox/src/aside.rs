@@ -422,6 +422,16 @@ impl Host for Asker {
         self.ask(|host| host.map_set(map, key, value))
     }
 
+    fn map_get_many(&mut self, map: MapId, keys: &[u8]) -> Result<Value<'_>, Fault> {
+        let values = self.ask(|host| host.map_get_many(map, keys).map(Value::to_buf))?;
+        Ok(self.lend(values))
+    }
+
+    fn map_remove_range(&mut self, map: MapId, from: Key<'_>, to: Key<'_>, most: u32) -> Result<u32, Fault> {
+        self.walk = None;
+        self.ask(|host| host.map_remove_range(map, from, to, most))
+    }
+
     fn revoke(&mut self, object: Handle) -> Result<(), Fault> {
         self.walk = None;
         self.ask(|host| host.revoke(object))

@@ -351,6 +351,16 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
             let (map, key) = args.key(key)?;
             host.map_prefetch(map, key)
         });
+        map_get_many(keys: u32, to: u32, room: u32) => ask((to, room), |args, host| {
+            let (map, keys) = args.key(keys)?;
+            or_absent(host.map_get_many(map, keys.bytes).map(Some))
+        }).and_then(pay_for_reading);
+        map_remove_range(from: u32, to: u32, most: u32) => act(|args, host| {
+            let ((map, from), (_, to)) = (args.key(from)?, args.key(to)?);
+            let removed = or_absent(host.map_remove_range(map, from, to, most).map(Some))?.unwrap_or(0);
+            args.bytes_read += CALL_FUEL * u64::from(removed);
+            Ok(removed)
+        });
         map_set(key: u32, value: u32) => act(|args, host| {
             let (map, key) = args.key(key)?;
             host.map_set(map, key, Some(args.value(value)?))

@@ -3,6 +3,8 @@
 //! A map cannot be copied or stored, so it is reachable only while its object is lent out. That is always inside
 //! a plain method or a step, so nothing here needs the history.
 
+mod many;
+
 use std::{borrow::Borrow, marker::PhantomData};
 
 use vatkeep_abi::{Handle, Key, MapId, Value, ValueBuf};

@@ -9,6 +9,7 @@ mod archive;
 mod backlog;
 mod bank;
 mod bystanders;
+mod claims;
 mod commit;
 mod cycles;
 mod drops;
@@ -77,6 +78,8 @@ enum Benchmark {
     Archive(archive::Args),
     /// How fast a busy ledger's copy is refilled, and what that costs its payments.
     Refill(refill::Args),
+    /// What it costs to claim an ID, to forget one, and to change a balance, in batches.
+    Claims(claims::Args),
     /// Group commit on a fast and a slow disk, and outputs across power losses.
     Commit(commit::Args),
     /// Millions of awaited calls behind a cut.
@@ -130,6 +133,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Refill(args) => refill::run(args, rig, out).await,
             Benchmark::Aged(args) => aged::run(args, rig, out).await,
             Benchmark::Archive(args) => archive::run(args, rig, out).await,
+            Benchmark::Claims(args) => claims::run(args, rig, out).await,
             Benchmark::Commit(args) => commit::run(args, rig, out).await,
             Benchmark::Backlog(args) => backlog::run(args, rig, out).await,
             Benchmark::Waiters(args) => waiters::run(args, rig, out).await,

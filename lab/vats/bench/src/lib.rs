@@ -3,6 +3,7 @@
 //! Every object keeps enough of a count for a benchmark to check, afterwards, that nothing was lost or repeated.
 
 mod calls;
+mod claims;
 mod hog;
 mod payments;
 mod references;
@@ -13,6 +14,7 @@ mod stamps;
 use vatkeep_sdk::prelude::*;
 
 use calls::{Sink, Source};
+use claims::Register;
 use hog::Hog;
 use payments::Payer;
 use references::{Item, Keeper};
@@ -35,6 +37,10 @@ impl Bench {
 
     pub async fn payer(_this: Ref<Self>, ledger: Ref, memo_bytes: u32) -> Result<Ref<Payer>> {
         payments::join(ledger.cast(), memo_bytes).await
+    }
+
+    pub fn register(&self) -> Ref<Register> {
+        Ref::new(Register::new())
     }
 
     pub fn hog(&self) -> Ref<Hog> {
@@ -64,6 +70,6 @@ impl Vat for Bench {
     }
 }
 
-vat!(Bench, Sink, Source, Payer, Keeper, Item, Smith, Link, Sizes, Hog, Stamper);
+vat!(Bench, Sink, Source, Payer, Keeper, Item, Smith, Link, Sizes, Hog, Stamper, Register);
 export!(run);
 vatkeep_sdk::routine! { payments: [*], reads: [] }

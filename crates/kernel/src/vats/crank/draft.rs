@@ -179,6 +179,7 @@ pub(super) struct Draft {
     pub last_own: Option<(Handle, ObjectId, u32)>,
     /// Backs the values that the host lends to the vat.
     pub lent_refs: Vec<Handle>,
+    pub lent_entries: Vec<u8>,
     pub lent_key: crate::state::Tail,
 }
 
@@ -223,6 +224,8 @@ impl Draft {
             *self = Self::default();
         }
         (self.is_aside, self.is_doomed, self.starved_us) = (false, false, 0);
+        self.lent_entries.clear();
+        self.lent_entries.shrink_to(64 << 10);
         self.seen_pending.clear();
         self.seen_fulfilled.clear();
         self.first_grants.clear();

@@ -5,8 +5,8 @@
 
 use vatkeep_abi::{
     AlarmId, Code, Deadline, Effect, Fault, Handle, Host, Key, Level, MAX_ALARM_BYTES, MAX_ALARM_NAMES,
-    MAX_ENCODED_KEY_BYTES, MAX_GRANT_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise,
-    Rejection, SCHEMA_MAP, Settled, Time, Value,
+    MAX_GRANT_BYTES, MAX_METHOD_BYTES, MAX_TEXT_BYTES, MapEntry, MapId, Moment, Raise, Rejection, Settled,
+    Time, Value,
     batch::{self, Entry, Verdict},
 };
 
@@ -18,8 +18,8 @@ use crate::{
     clipped,
     graph::undeliverable,
     state::{
-        AlarmKind, Call, Cold, Decider, Granted, Kind, MapKey, Message, ObjectId, Outcome, Pending,
-        PromiseId, PromiseState, ReplyTo, Report, Slot, Tail, key_slot, promise_in,
+        AlarmKind, Call, Cold, Decider, Granted, Kind, Message, ObjectId, Outcome, Pending, PromiseId,
+        PromiseState, ReplyTo, Report, Slot, Tail, key_slot, promise_in,
     },
     vats::{address, grants::grant_key},
 };
@@ -33,13 +33,18 @@ pub(super) struct Crank<'a, G> {
     pub draft: &'a mut Draft,
 }
 
-fn fault<T>(text: impl Into<String>) -> Result<T, Fault> {
+pub(super) fn fault<T>(text: impl Into<String>) -> Result<T, Fault> {
     Err(Fault(text.into()))
 }
 
 impl<G: Ground> Crank<'_, G> {
-    fn charge(&mut self, bytes: usize) -> Result<(), Fault> {
+    pub(super) fn charge(&mut self, bytes: usize) -> Result<(), Fault> {
         self.draft.bytes += CALL_BYTES + bytes;
+        self.check_bytes()
+    }
+
+    #[inline]
+    pub(super) fn check_bytes(&mut self) -> Result<(), Fault> {
         let limit = self.ground.limits().crank_bytes;
         if self.draft.bytes > limit {
             Err(too_many_bytes(limit))
@@ -58,7 +63,7 @@ impl<G: Ground> Crank<'_, G> {
 
     /// The ID and class of a live object of this vat.
     #[inline]
-    fn own(&mut self, handle: Handle) -> Result<(ObjectId, u32), Fault> {
+    pub(super) fn own(&mut self, handle: Handle) -> Result<(ObjectId, u32), Fault> {
         if let Some((_, id, class)) = self.draft.last_own.filter(|last| last.0 == handle) {
             self.draft.questions += 1;
             return Ok((id, class));
@@ -70,61 +75,6 @@ impl<G: Ground> Crank<'_, G> {
         // Aside, the object's row may be evicted before the next question.
         self.draft.last_own = (!self.draft.is_aside).then_some((handle, id, class));
         Ok((id, class))
-    }
-
-    #[inline(always)]
-    fn map_key(&mut self, map: MapId, key: Key<'_>) -> Result<MapKey, Fault> {
-        if key.bytes.len() > MAX_ENCODED_KEY_BYTES {
-            return fault(format!(
-                "an encoded map key has {} bytes; the limit is {MAX_ENCODED_KEY_BYTES}",
-                key.bytes.len()
-            ));
-        }
-        self.charge(key.bytes.len())?;
-        let object = key.object.map(|handle| self.draft.object(handle)).transpose()?;
-        let owner = self.own(map.owner)?.0;
-        // A vat has no root until its first crank ends.
-        let root = (map.number == SCHEMA_MAP).then(|| self.ground.root(self.draft.vat));
-        let owner = root.filter(|root| *root != ObjectId(0)).unwrap_or(owner);
-        Ok((owner, map.number, object.unwrap_or_default(), Tail::from_slice(key.bytes)))
-    }
-
-    fn map_value(&mut self, key: &MapKey) -> Result<Option<Value<'_>>, Fault> {
-        if let Some(place) = self.draft.maps.find(key) {
-            let written = self.draft.maps.all[place].value.as_ref();
-            let Some(slots) = written.map(|value| value.slots.clone()) else { return Ok(None) };
-            self.draft.lend(&slots);
-            let body = self.draft.maps.all[place].value.as_ref().map_or(&[][..], |value| &value.body);
-            self.draft.bytes += body.len();
-            return Ok(Some(Value { body, refs: &self.draft.lent_refs }));
-        }
-        if key.0.0 >= self.draft.first_new_id {
-            return Ok(None);
-        }
-        Ok(self.ground.map_entry(key)?.map(|stored| lend(self.draft, stored)))
-    }
-
-    /// The first key at or after `from` in the same map.
-    fn next_key(&mut self, from: &MapKey, inclusive: bool) -> Result<Option<MapKey>, Cold> {
-        let mut skipped = 0;
-        let writes = self.draft.maps.starting_at(from, inclusive);
-        let mut next = writes
-            .inspect(|_| skipped += 1)
-            .find(|write| write.value.is_some())
-            .map(|write| write.key.clone());
-        let walked = self.ground.walk_map(from, |key| {
-            if next.as_ref().is_some_and(|drafted| drafted <= key) {
-                return false;
-            }
-            let hidden = (!inclusive && key == from) || self.draft.maps.find(key).is_some();
-            if !hidden {
-                next = Some(key.clone());
-            }
-            skipped += 1;
-            hidden
-        });
-        self.draft.bytes += 8 * skipped;
-        walked.map(|()| next)
     }
 
     /// The place of a name among those of the vat's alarms. With `advice`, a new name is given one.
@@ -258,7 +208,7 @@ impl From<Cold> for Fault {
     }
 }
 
-fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
+pub(super) fn lend<'a>(draft: &'a mut Draft, message: &'a Message) -> Value<'a> {
     draft.bytes += message.size_bytes() as usize;
     lend_again(draft, message)
 }
@@ -486,6 +436,16 @@ impl<G: Ground> Host for Crank<'_, G> {
         let is_cold = key.0.0 < self.draft.first_new_id && self.ground.map_entry(&key).is_err();
         self.draft.is_doomed |= is_cold && !self.draft.is_aside;
         Ok(())
+    }
+
+    fn map_get_many(&mut self, map: MapId, keys: &[u8]) -> Result<Value<'_>, Fault> {
+        self.pack_entries(map, keys)?;
+        Ok(Value { body: &self.draft.lent_entries, refs: &[] })
+    }
+
+    fn map_remove_range(&mut self, map: MapId, from: Key<'_>, to: Key<'_>, most: u32) -> Result<u32, Fault> {
+        let range = self.map_key(map, from)?..self.map_key(map, to)?;
+        self.remove_entries(range, most as usize)
     }
 
     fn map_set(&mut self, map: MapId, key: Key<'_>, value: Option<Value<'_>>) -> Result<(), Fault> {

@@ -1,6 +1,9 @@
 //! What a running crank has written to maps, in the order of each key's first write.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{
+    collections::BTreeMap,
+    ops::{Bound, Range},
+};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -13,6 +16,7 @@ use crate::{
 /// Up to this many are searched in place.
 const SEARCHED_WRITES: usize = 8;
 const BINS: usize = 16;
+const MOST_GAPS: usize = 8;
 
 pub(super) struct MapWrite {
     pub key: MapKey,
@@ -42,6 +46,8 @@ pub(super) struct MapWrites {
     sorted: BTreeMap<MapKey, usize>,
     /// For each bin, how many writes have been looked at for that.
     sifted: [u32; BINS],
+    /// Ranges in which the crank has left no entry, so that it need not seek through its removals again.
+    gaps: Vec<Range<MapKey>>,
 }
 
 impl MapWrites {
@@ -56,6 +62,7 @@ impl MapWrites {
             self.sorted.clear();
         }
         self.sifted = [0; BINS];
+        self.gaps.clear();
     }
 
     #[inline]
@@ -83,6 +90,9 @@ impl MapWrites {
 
     #[inline(always)]
     pub fn set(&mut self, key: MapKey, value: Option<Message>) {
+        for gap in self.gaps.iter_mut().filter(|gap| value.is_some() && gap.contains(&key)) {
+            gap.end.clone_from(&key);
+        }
         match self.search(&key) {
             Ok(place) => self.all[place].value = value,
             Err(hash) => {
@@ -90,6 +100,22 @@ impl MapWrites {
                 if self.all.len() > SEARCHED_WRITES {
                     self.add_to_index(hash);
                 }
+            }
+        }
+    }
+
+    /// Where the gap that has `key` ends.
+    pub fn past_gap(&self, key: &MapKey) -> Option<&MapKey> {
+        self.gaps.iter().filter(|gap| gap.contains(key)).map(|gap| &gap.end).max()
+    }
+
+    pub fn note_gap(&mut self, gap: Range<MapKey>) {
+        match self.gaps.iter_mut().find(|old| old.start <= gap.start && gap.start <= old.end) {
+            Some(old) if gap.end > old.end => old.end = gap.end,
+            Some(_) => {}
+            None => {
+                self.gaps.truncate(MOST_GAPS - 1);
+                self.gaps.insert(0, gap);
             }
         }
     }

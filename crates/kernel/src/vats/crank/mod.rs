@@ -9,6 +9,7 @@ mod aside;
 mod code;
 mod delivery;
 mod draft;
+mod entries;
 mod ground;
 mod handover;
 mod host;
