@@ -55,9 +55,10 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let (start, idle_mib) = (Instant::now(), rig.rss_mib(2..3));
     let (caller, callee, _) = tokio::try_join!(deploy(0), deploy(1), deploy(2))?;
     report.figure("first_deploy_s", s_since(start));
-    many_modules(&rig, 2, report).await?;
+    let many = many_modules(&rig, 2, report).await?;
     report.at_most("fifty_modules_mib", rig.rss_mib(2..3) - idle_mib, 100.0);
     report.figure("idle_kernel_mib", idle_mib);
+    keep_busy(&many, args, &rig, report).await?;
 
     let pair = Pair { target: rig.introduce(&callee, 0).await?, caller, callee };
     let allowed = sched_getaffinity(None)?;
@@ -76,17 +77,42 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
 }
 
 /// A deploy's time includes building its module.
-async fn many_modules(rig: &Rig, kernel: usize, report: &mut Report) -> Result<()> {
-    let mut deploys_s = Vec::new();
+async fn many_modules(rig: &Rig, kernel: usize, report: &mut Report) -> Result<Vec<Object>> {
+    let (mut counters, mut deploys_s) = (Vec::new(), Vec::new());
     for edition in 1..MODULES {
         let start = Instant::now();
         let counter = rig.deploy(kernel, "counter", &build(rig, edition)?).await?;
         deploys_s.push(s_since(start));
         ensure!(counter.ask::<u64>("edition", ()).await? == edition, "a vat runs another's code");
+        counters.push(counter);
     }
     deploys_s.sort_by(f64::total_cmp);
     report.at_most("deploy_s", deploys_s[deploys_s.len() / 2], 0.5);
     report.figure("slowest_deploy_s", deploys_s[deploys_s.len() - 1]);
+    Ok(counters)
+}
+
+/// Clients call all of one kernel's vats at once: first with calls that do almost nothing, and then with some that price an order.
+async fn keep_busy(counters: &[Object], args: &Args, rig: &Rig, report: &mut Report) -> Result<()> {
+    for (load, lines) in [("light", 1), ("pricing", 200)] {
+        let (start, first_cpu_s, duration) = (Instant::now(), rig.cpu_s(2..3), args.seconds / 2);
+        let lane = |counter: &Object| {
+            let counter = counter.clone();
+            async move {
+                let mut calls = 0_u64;
+                while start.elapsed() < duration {
+                    let price = counter.call::<u64>("price", (lines, calls)).await?;
+                    ensure!(price == calls * lines * (lines + 1) / 2, "a call got another's answer");
+                    calls += 1;
+                }
+                Ok(calls)
+            }
+        };
+        let lanes = counters.iter().cycle().take(args.window as usize).map(lane);
+        let calls = together(args.window as usize, lanes).await?.iter().sum::<u64>() as f64;
+        report.figure(&format!("many_{load}_calls_per_s"), calls / s_since(start));
+        report.figure(&format!("many_{load}_cpu_us_per_call"), (rig.cpu_s(2..3) - first_cpu_s) * 1e6 / calls);
+    }
     Ok(())
 }
 

@@ -24,6 +24,12 @@ export default class Counter extends Stored {
     return amount;
   }
 
+  price(lines: number, each: number): number {
+    const order = Array.from({ length: lines }, (_, line) => ({ quantity: line + 1, each }));
+    this.begun++;
+    return order.reduce((sum, line) => sum + line.quantity * line.each, 0);
+  }
+
   async relay(other: Ref<Counter>, amount: number): Promise<number> {
     const echoed = await E(other).add(amount);
     this.finished++;

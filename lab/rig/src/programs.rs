@@ -1,6 +1,6 @@
 //! Which program each kernel runs and which modules its vats run, so that releases can be compared and mixed.
 
-use std::{borrow::Cow, ops::RangeInclusive, path::PathBuf};
+use std::{borrow::Cow, num::NonZeroUsize, ops::RangeInclusive, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use vatkeep_local::{Network, Options, Program};
@@ -22,6 +22,9 @@ pub struct Programs {
     /// Swap on a test vat, with the messages of 0.5: a hold object, a reserve, a commit and a receipt for each leg.
     #[arg(long, global = true, conflicts_with = "modules")]
     pub hold_swaps: bool,
+    /// Set `vat_cores` in each kernel.toml.
+    #[arg(long, global = true, value_name = "CORES", help_heading = "Settings")]
+    vat_cores: Option<NonZeroUsize>,
     /// By copy, the only cores that kernel 0 may use.
     #[arg(skip)]
     pub first_kernels_cores: Vec<Vec<usize>>,
@@ -79,6 +82,9 @@ impl Programs {
                 program.args.splice(..0, ["--cpu-list".into(), cores.into(), confined.into()]);
             }
             network.set_program(slot, program);
+            if self.vat_cores.is_some() {
+                network.configure(slot, |config| config.vat_cores = self.vat_cores)?;
+            }
         }
         Ok(())
     }
