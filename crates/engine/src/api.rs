@@ -18,6 +18,8 @@ pub struct Options {
     pub is_only_copy: bool,
     /// It does that too unless one of its copies has stayed up since it last did.
     pub has_stayed_up: bool,
+    /// What busy kernels may add to a settlement's wait, to share their work among more. By default it follows the round trips.
+    pub spare_wait_us: Option<u64>,
 }
 
 impl Default for Options {
@@ -28,6 +30,7 @@ impl Default for Options {
             read_barrier: false,
             is_only_copy: true,
             has_stayed_up: false,
+            spare_wait_us: None,
         }
     }
 }

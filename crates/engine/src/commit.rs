@@ -55,7 +55,7 @@ pub(crate) struct Committer {
 
 impl Committer {
     /// The boot is its first batch.
-    pub fn new(has_copies: bool) -> Self {
+    pub fn new(has_copies: bool, spare_us: Option<u64>) -> Self {
         Self {
             has_copies,
             kept: Vec::new(),
@@ -66,7 +66,7 @@ impl Committer {
             batch_began_us: Some(0),
             last_began_us: 0,
             is_held: false,
-            spacing: Spacing::new(has_copies),
+            spacing: Spacing::new(has_copies, spare_us),
         }
     }
 
@@ -177,7 +177,7 @@ mod tests {
 
     impl Rig {
         fn new() -> Self {
-            Self(Committer::new(false), 0)
+            Self(Committer::new(false, None), 0)
         }
 
         fn seal(&mut self, bytes: usize) -> &mut Self {
@@ -226,7 +226,7 @@ mod tests {
 
     #[test]
     fn with_copies_a_batch_waits_longer_for_a_busy_log() {
-        let mut rig = Rig(Committer::new(true), 0);
+        let mut rig = Rig(Committer::new(true, None), 0);
         rig.seal(10).turn(0, Waiting::Someone);
         assert!(
             !rig.0.ends_batch(LONGEST_BATCH_US, None) && rig.0.ends_batch(LONGEST_BATCH_WITH_COPIES_US, None)

@@ -36,6 +36,9 @@ pub use vatkeep_link::{ConnId, Settings};
 use vatkeep_link::{Gate, Link, Message, Pool, Serial};
 use vatkeep_wire::KernelId;
 
+/// A wider gap makes a slice of work no longer.
+const LONGEST_SLICED_GAP_US: u64 = 8000;
+
 pub struct Engine {
     kernel: Kernel,
     id: KernelId,
@@ -96,7 +99,7 @@ impl Engine {
             last_conn: 0,
             serial: Serial { boot: random.u64(..), number: 0 },
             dialler: Dialler::new(options.links, random),
-            committer: Committer::new(options.read_barrier),
+            committer: Committer::new(options.read_barrier, options.spare_wait_us),
             pool: Pool::default(),
             gate: Gate::default(),
             unsealed: Vec::new(),
@@ -154,7 +157,7 @@ impl Engine {
         self.advance_reserving();
         self.dial_due();
         // Vats run side by side only within one call of this.
-        let budget_us = budget_us.max(self.committer.spacing.wide_gap_us() / 8);
+        let budget_us = budget_us.max(self.committer.spacing.wide_gap_us().min(LONGEST_SLICED_GAP_US) / 8);
         self.is_ready = self.can_crank() && self.kernel.work(budget_us);
         self.is_ready
     }

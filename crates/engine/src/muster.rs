@@ -115,7 +115,7 @@ impl Engine {
     }
 
     pub fn request_on(&mut self, stream: StreamId, id: RequestId, request: Request) {
-        self.committer.spacing.note_input(self.now_us);
+        self.committer.spacing.note_input(self.now_us, 1);
         if let Err(error) = self.take_any_release(&request) {
             self.is_ready = true;
             return self.gate.hold_output(Output::Reply(id, Reply::Admin(Box::new(Err(error)))));

@@ -175,7 +175,8 @@ impl Engine {
         if let Some(batch) = batch {
             link.reserve(&batch);
             session.last_read = Some(batch.first + u64::from(batch.count) - 1);
-            self.committer.spacing.peers += 1;
+            self.committer.spacing.note_batch(link.least_round_trip_us());
+            self.committer.spacing.note_backlog(backlog);
             self.gate.hold_message(conn, Message::Batch { batch, backlog });
         }
 

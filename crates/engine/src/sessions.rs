@@ -140,7 +140,8 @@ impl Engine {
                 }
                 Ok(Some(Event::Batch { .. })) if session.is_hanging_up => Ok(()),
                 Ok(Some(Event::Batch { batch, backlog })) => {
-                    self.committer.spacing.note_input(self.now_us);
+                    self.committer.spacing.note_input(self.now_us, batch.count.into());
+                    self.committer.spacing.note_backlog(backlog);
                     self.kernel.hear_backlog(peer, backlog);
                     let taken = self.kernel.receive(peer, batch);
                     session.is_hanging_up = taken == Err(LinkError::Probe);

@@ -2,7 +2,7 @@
 //!
 //! A group costs a sync, a seal and a write to each peer, however little is in it, and keeps the disk from its other users. So a
 //! *crowded* kernel, one whose input comes during its syncs, rests between groups. A caller who is alone sends nothing during
-//! its own sync, and so never waits for that. journal/spacing.md has the figures.
+//! its own sync, and so never waits for that. journal/spacing.md and journal/spare-wait.md have the figures.
 
 use std::time::Duration;
 
@@ -19,6 +19,13 @@ const GAP_PER_PEER_US: u64 = 30;
 const GAP_PER_CALL_US: u64 = 20;
 const GAPS_PER_WAIT: u64 = 16;
 const WIDEST_GAP_US: u64 = 4000;
+/// A settlement waits for this many groups in a row, so that many gaps must fit in what the operator will spare.
+const GROUPS_PER_SETTLEMENT: u64 = 5;
+/// If the operator has not said, a kernel spares this share of the two round trips to a peer and the rounds of those groups.
+const PATHS_PER_SPARE_WAIT: u64 = 6;
+const MOST_UNASKED_SPARE_US: u64 = 40_000;
+/// A gap is worth this much at most for each input of the last group, so it shrinks again if it gathers little.
+const GAP_PER_INPUT_US: u64 = 1000;
 /// One group in this many is watched for input, since that costs a look at the sockets.
 const GROUPS_PER_WATCH: u64 = 4;
 /// Input during a watched group counts for this many groups. It takes two to make a kernel crowded.
@@ -32,6 +39,14 @@ pub(crate) const MOST_EXTRA_GAP_US: u64 = 250;
 #[derive(Default)]
 pub(crate) struct Spacing {
     has_copies: bool,
+    /// See [`crate::Options::spare_wait_us`].
+    spare_us: Option<u64>,
+    /// Requests and entries since the last group, and in it.
+    inputs: (u64, u64),
+    /// A moving mean over the batches that are sent.
+    peer_round_trip_us: u64,
+    /// A link has more than its batch could take, in either direction, and moves only one batch a group.
+    has_backlog: bool,
     /// No batch ends before this.
     pub next_us: u64,
     pub sync_time: Duration,
@@ -51,18 +66,30 @@ pub(crate) struct Spacing {
 }
 
 impl Spacing {
-    pub fn new(has_copies: bool) -> Self {
-        Self { has_copies, ..Self::default() }
+    pub fn new(has_copies: bool, spare_us: Option<u64>) -> Self {
+        Self { has_copies, spare_us, ..Self::default() }
     }
 
     pub fn is_crowded(&self) -> bool {
         self.crowding > CROWDING_GROUPS && !self.sync_time.is_zero()
     }
 
-    /// The gap that the clients' traffic calls for.
+    fn most_gap_us(&self) -> u64 {
+        self.spare_us.map_or(u64::MAX, |us| us / GROUPS_PER_SETTLEMENT)
+    }
+
+    /// The gap that costs no more than the wait that can be spared.
+    fn spare_gap_us(&self) -> u64 {
+        let path_us = 2 * self.peer_round_trip_us + GROUPS_PER_SETTLEMENT * self.round_us.unwrap_or(0);
+        let spare_us = self.spare_us.unwrap_or((path_us / PATHS_PER_SPARE_WAIT).min(MOST_UNASKED_SPARE_US));
+        (spare_us / GROUPS_PER_SETTLEMENT).min(self.inputs.1 * GAP_PER_INPUT_US)
+    }
+
+    /// The gap that the traffic calls for.
     pub fn wide_gap_us(&self) -> u64 {
         let Traffic { calls_under_way, mean_wait_us } = self.traffic;
         let gap_us = (mean_wait_us / GAPS_PER_WAIT).min(calls_under_way * GAP_PER_CALL_US).min(WIDEST_GAP_US);
+        let gap_us = gap_us.max(self.spare_gap_us()).min(self.most_gap_us());
         if self.is_crowded() && gap_us > LONGEST_GAP_WITH_COPIES_US { gap_us } else { 0 }
     }
 
@@ -70,8 +97,19 @@ impl Spacing {
         self.watched_until_us == Some(u64::MAX)
     }
 
+    pub fn note_backlog(&mut self, entries: u64) {
+        self.has_backlog |= entries > 0;
+    }
+
+    /// A batch is to be sent to a peer, whose link's shortest round trip is this.
+    pub fn note_batch(&mut self, round_trip_us: Option<u64>) {
+        self.peers += 1;
+        self.peer_round_trip_us = (self.peer_round_trip_us * 15 + round_trip_us.unwrap_or(0)) / 16;
+    }
+
     /// A request or a peer's entries have come.
-    pub fn note_input(&mut self, now_us: u64) {
+    pub fn note_input(&mut self, now_us: u64, count: u64) {
+        self.inputs.0 += count;
         if self.watched_until_us.take().is_some_and(|until_us| now_us <= until_us) {
             self.crowding = (self.crowding + CROWDING_GROUPS).min(3 * CROWDING_GROUPS);
         }
@@ -79,10 +117,11 @@ impl Spacing {
 
     /// The log has been given a group that starts with record `number`, and whose last batch began at `began_us`.
     pub fn handed(&mut self, now_us: u64, began_us: u64, number: u64) {
+        self.inputs = (0, if std::mem::take(&mut self.has_backlog) { 0 } else { self.inputs.0 });
         let longest_us = if self.has_copies { LONGEST_GAP_WITH_COPIES_US } else { LONGEST_GAP_US };
         let for_syncs_us = (SYNCS_PER_GAP * self.sync_time.as_micros() as u64).min(longest_us);
-        let gap_us =
-            for_syncs_us.max(GAP_PER_PEER_US * std::mem::take(&mut self.peers)).max(self.wide_gap_us());
+        let for_peers_us = GAP_PER_PEER_US * std::mem::take(&mut self.peers);
+        let gap_us = for_syncs_us.max(for_peers_us).max(self.wide_gap_us()).min(self.most_gap_us());
         let rested_us = if self.is_crowded() { began_us.max(self.next_us).min(now_us) + gap_us } else { 0 };
         let overlap_us = self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
         self.next_us = rested_us.max(now_us + overlap_us + overlap_us.min(MOST_EXTRA_GAP_US));
@@ -114,35 +153,65 @@ mod tests {
 
     /// The gap after each of a hundred groups, when input comes this long after the log is given one.
     fn gaps_us(spacing: &mut Spacing, input_after_us: u64, peers: u64) -> Vec<u64> {
+        gaps_with_us(spacing, input_after_us, |spacing| spacing.peers = peers)
+    }
+
+    fn gaps_with_us(spacing: &mut Spacing, input_after_us: u64, seal: impl Fn(&mut Spacing)) -> Vec<u64> {
         spacing.sync_time = Duration::from_micros(SYNC_US);
         Vec::from_iter((0..100).map(|_| {
             let now_us = spacing.next_us + 2 * SYNC_US;
-            spacing.peers = peers;
+            seal(spacing);
             spacing.handed(now_us, now_us, 1);
             spacing.freed(now_us + SYNC_US);
-            spacing.note_input(now_us + input_after_us);
+            spacing.note_input(now_us + input_after_us, 1);
             spacing.next_us - now_us
         }))
     }
 
     #[test]
     fn a_caller_who_is_alone_never_waits_however_soon_it_calls_again() {
-        assert_eq!(gaps_us(&mut Spacing::new(false), SYNC_US + 1, 2), [0; 100]);
+        assert_eq!(gaps_us(&mut Spacing::new(false, None), SYNC_US + 1, 2), [0; 100]);
     }
 
     #[test]
     fn groups_are_wide_apart_only_if_calls_are_both_many_and_slow() {
         let gap_us = |calls_under_way, mean_wait_us| {
             let traffic = Traffic { calls_under_way, mean_wait_us };
-            gaps_us(&mut Spacing { traffic, ..Spacing::new(false) }, SYNC_US, 2)[99]
+            gaps_us(&mut Spacing { traffic, ..Spacing::new(false, None) }, SYNC_US, 2)[99]
         };
         assert_eq!([gap_us(1000, 10_000), gap_us(30, 100_000)], [SYNCS_PER_GAP * SYNC_US; 2]);
         assert_eq!([gap_us(1000, 32_000), gap_us(1000, 100_000)], [2000, WIDEST_GAP_US]);
     }
 
     #[test]
+    fn a_crowd_spends_the_spare_wait_only_as_far_as_that_fills_its_groups() {
+        let gap_us = |spare_us, input_after_us, inputs, backlog| {
+            let seal = |spacing: &mut Spacing| {
+                spacing.inputs.0 = inputs;
+                spacing.note_backlog(backlog);
+            };
+            gaps_with_us(&mut Spacing::new(false, Some(spare_us)), input_after_us, seal)[99]
+        };
+        assert_eq!([gap_us(100_000, SYNC_US, 500, 0), gap_us(100_000, SYNC_US, 3, 0)], [20_000, 3000]);
+        assert_eq!(gap_us(100_000, SYNC_US, 500, 1), SYNCS_PER_GAP * SYNC_US);
+        assert_eq!([gap_us(100_000, SYNC_US + 1, 500, 0), gap_us(0, SYNC_US, 500, 0)], [0, 0]);
+    }
+
+    #[test]
+    fn by_default_far_peers_leave_a_wait_to_spare() {
+        let gap_ms = |round_trip_ms: u64| {
+            let seal = |spacing: &mut Spacing| {
+                spacing.inputs.0 = 500;
+                spacing.note_batch(Some(round_trip_ms * 1000));
+            };
+            (gaps_with_us(&mut Spacing::new(false, None), SYNC_US, seal)[99] as f64 / 1000.0).round()
+        };
+        assert_eq!([4, 60, 400].map(gap_ms), [1.0, 4.0, 8.0]);
+    }
+
+    #[test]
     fn groups_are_spaced_for_as_long_as_input_comes_during_syncs() {
-        let spacing = &mut Spacing::new(false);
+        let spacing = &mut Spacing::new(false, None);
         assert_eq!(gaps_us(spacing, SYNC_US, 2)[10..], [SYNCS_PER_GAP * SYNC_US; 90]);
         assert_eq!(gaps_us(spacing, SYNC_US, 300), [300 * GAP_PER_PEER_US; 100]);
         assert_eq!(gaps_us(spacing, SYNC_US + 1, 2)[50..], [0; 50]);

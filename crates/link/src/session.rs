@@ -98,6 +98,10 @@ impl Link {
         self.round_trip.last_us
     }
 
+    pub fn least_round_trip_us(&self) -> Option<u64> {
+        self.round_trip.least_us
+    }
+
     /// The most that it can carry in a second, at a full window in each round trip. The peer's widest window is not
     /// known, and is taken for the default, unless ours is wider.
     pub fn most_bytes_per_s(&self) -> Option<u64> {

@@ -235,6 +235,7 @@ pub(crate) fn boot(
         read_barrier: has_copies,
         is_only_copy,
         has_stayed_up,
+        spare_wait_us: config.spare_wait_ms.map(|ms| u64::from(ms) * 1000),
         ..Options::default()
     };
     let engine = Engine::new(kernel, config.id, &roster, options, shared.now(), u64::from_le_bytes(random()));

@@ -49,6 +49,8 @@ pub struct Config {
     pub memory_bytes: Option<u64>,
     /// The most cores that run vats at once. By default, a busy kernel takes most of those that its process may use.
     pub vat_cores: Option<std::num::NonZeroUsize>,
+    /// What busy kernels may add to a settlement's wait, to take less CPU for each. By default it follows the round trips.
+    pub spare_wait_ms: Option<u8>,
     pub client_tls: Option<ClientTls>,
     pub copies: Option<Copies>,
     pub archive: Option<ArchiveSettings>,
@@ -156,6 +158,7 @@ impl Config {
             code_cache: default_code_cache(),
             memory_bytes: None,
             vat_cores: None,
+            spare_wait_ms: None,
             client_tls: None,
             copies: None,
             archive: None,

@@ -23,9 +23,6 @@ use crate::{Config, meter::thread_time};
 const MOST_THREADS: usize = 16;
 /// A third of the cores, up to this many, are left to sockets, the log and checkpoints.
 const MOST_OTHER_CORES: usize = 4;
-/// A kernel that is this busy over some tenths of a second, or needs several helpers, cannot spare the time to wake them.
-const EAGER_PERCENT: f32 = 70.0;
-const EAGER_WINDOWS: f32 = 16.0;
 const WINDOW: Duration = Duration::from_millis(10);
 /// For the first helper, and for more. Batches shrink to fill most of a thread, so one that keeps up is often near the first.
 const FULL_PERCENT: (u32, u32) = (85, 94);
@@ -57,7 +54,6 @@ struct Size {
     threads: usize,
     most: usize,
     usual_percent: u32,
-    lasting_percent: f32,
     easy_windows: u32,
 }
 
@@ -69,28 +65,21 @@ fn most_threads(cores: usize, budget_bytes: u64) -> usize {
 
 impl Size {
     fn up_to(most: usize) -> Self {
-        Self { threads: 1, most, usual_percent: 0, lasting_percent: 0.0, easy_windows: 0 }
+        Self { threads: 1, most, usual_percent: 0, easy_windows: 0 }
     }
 
-    /// The kernel's thread has been busy for so much of a window. One full window brings the first helper.
+    /// The kernel's thread has been busy for so much of a window.
     fn review(&mut self, percent: u32) {
         self.usual_percent = (3 * self.usual_percent + percent + 2) / 4;
-        self.lasting_percent += (percent as f32 - self.lasting_percent) / EAGER_WINDOWS;
         let easy_percent = if self.threads > 2 { EASY_PERCENT.0 } else { EASY_PERCENT.1 };
         self.easy_windows = if self.usual_percent < easy_percent { self.easy_windows + 1 } else { 0 };
-        let is_full = match self.threads {
-            1 => percent >= FULL_PERCENT.0,
-            _ => percent.min(self.usual_percent) >= FULL_PERCENT.1,
-        };
+        let is_full =
+            percent.min(self.usual_percent) >= if self.threads > 1 { FULL_PERCENT.1 } else { FULL_PERCENT.0 };
         if is_full {
             (self.threads, self.easy_windows) = (self.most.min(self.threads + 1), 0);
         } else if self.easy_windows == EASY_WINDOWS {
             (self.threads, self.easy_windows) = (1.max(self.threads - 1), 0);
         }
-    }
-
-    fn is_eager(&self) -> bool {
-        self.threads > 2 || self.lasting_percent >= EAGER_PERCENT
     }
 }
 
@@ -122,8 +111,6 @@ impl Crew for Helpers {
 
     fn run(&mut self, stints: &mut Vec<Stint>, threads: usize, own: Tools<'_>) {
         let (began, view) = (Instant::now(), self.reader.share());
-        let is_eager = self.size.is_eager();
-        self.pool().set_eager(is_eager);
         let slept = self.pool().run(stints, threads - 1, view, own);
         self.slept += slept;
         let (work, took) = (Duration::from_nanos(stints.iter().map(Stint::spent_ns).sum()), began.elapsed());
@@ -157,23 +144,14 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_brings_one_helper_and_only_a_thread_that_stays_full_brings_more() {
+    fn only_a_thread_that_stays_full_brings_helpers() {
         let mut size = Size::up_to(6);
-        let after = [(60, 100), (100, 1), (60, 100), (100, 12), (90, 100), (60, 100), (30, 100)].map(
+        let after = [(60, 100), (100, 1), (60, 100), (100, 16), (90, 100), (60, 100), (30, 100)].map(
             |(percent, windows)| {
                 (0..windows).for_each(|_| size.review(percent));
                 size.threads
             },
         );
-        assert_eq!(after, [1, 2, 2, 6, 6, 2, 1]);
-    }
-
-    #[test]
-    fn a_busy_thread_that_keeps_up_has_one_helper_who_stays_awake() {
-        for (usual, is_eager) in [(80, true), (55, false)] {
-            let mut size = Size::up_to(16);
-            (0..1000).for_each(|window| size.review(if window % 10 < 2 { 100 } else { usual }));
-            assert_eq!((size.threads, size.is_eager()), (2, is_eager));
-        }
+        assert_eq!(after, [1, 1, 1, 6, 6, 2, 1]);
     }
 }

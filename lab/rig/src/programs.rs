@@ -25,6 +25,9 @@ pub struct Programs {
     /// Set `vat_cores` in each kernel.toml.
     #[arg(long, global = true, value_name = "CORES", help_heading = "Settings")]
     vat_cores: Option<NonZeroUsize>,
+    /// Set `spare_wait_ms` in each kernel.toml.
+    #[arg(long, global = true, value_name = "MS", help_heading = "Settings")]
+    spare_wait_ms: Option<u8>,
     /// By copy, the only cores that kernel 0 may use.
     #[arg(skip)]
     pub first_kernels_cores: Vec<Vec<usize>>,
@@ -82,8 +85,10 @@ impl Programs {
                 program.args.splice(..0, ["--cpu-list".into(), cores.into(), confined.into()]);
             }
             network.set_program(slot, program);
-            if self.vat_cores.is_some() {
-                network.configure(slot, |config| config.vat_cores = self.vat_cores)?;
+            if self.vat_cores.is_some() || self.spare_wait_ms.is_some() {
+                network.configure(slot, |config| {
+                    (config.vat_cores, config.spare_wait_ms) = (self.vat_cores, self.spare_wait_ms)
+                })?;
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
     thread,
@@ -24,8 +24,6 @@ use crate::{boot::Rows, meter::ThreadMeter, shared::lock};
 
 /// A helper looks for work for about as long as it would take to wake.
 const LINGER: Duration = Duration::from_micros(30);
-/// An eager one looks until the next round, and gives way meanwhile.
-const EAGER_LINGER: Duration = Duration::from_millis(1);
 /// The kernel's thread looks for the end of a round for longer, since all else waits for it.
 const KERNEL_LINGER: Duration = Duration::from_micros(300);
 const MOST_CHORES: usize = 256;
@@ -47,7 +45,6 @@ struct Board {
     /// How many helpers have been called and have not gone back to sleep, and how many the last work could use.
     awake: AtomicUsize,
     wanted: AtomicUsize,
-    is_eager: AtomicBool,
     /// A bell for each helper that sleeps. `None` once the pool has gone.
     bells: Mutex<Option<Vec<mpsc::SyncSender<()>>>>,
     compiler: Compiler,
@@ -55,13 +52,9 @@ struct Board {
 
 impl Pool {
     pub fn new(compiler: Compiler) -> Self {
-        let ((sender, done), (stints, chores, awake, wanted, is_eager)) =
-            (mpsc::channel(), Default::default());
+        let ((sender, done), (stints, chores, awake, wanted)) = (mpsc::channel(), Default::default());
         let bells = Mutex::new(Some(Vec::new()));
-        Self {
-            board: Arc::new(Board { stints, chores, done: sender, awake, wanted, is_eager, bells, compiler }),
-            done,
-        }
+        Self { board: Arc::new(Board { stints, chores, done: sender, awake, wanted, bells, compiler }), done }
     }
 
     /// Returns how long this thread has slept.
@@ -83,19 +76,14 @@ impl Pool {
             stints.push_mut(stint).run(&mut own);
         }
         while stints.len() < count {
-            let done =
-                linger(KERNEL_LINGER, hint::spin_loop, || self.done.try_recv().ok()).unwrap_or_else(|| {
-                    let (began, done) = (Instant::now(), self.done.recv().expect("the board can send"));
-                    slept += began.elapsed();
-                    done
-                });
+            let done = linger(KERNEL_LINGER, || self.done.try_recv().ok()).unwrap_or_else(|| {
+                let (began, done) = (Instant::now(), self.done.recv().expect("the board can send"));
+                slept += began.elapsed();
+                done
+            });
             stints.push(done.unwrap_or_else(|cause| resume_unwind(cause)));
         }
         slept
-    }
-
-    pub fn set_eager(&self, is_eager: bool) {
-        self.board.is_eager.store(is_eager, Relaxed);
     }
 
     pub fn offer(&self, chores: Vec<Chore>, helpers: usize) {
@@ -112,10 +100,10 @@ impl Drop for Pool {
     }
 }
 
-fn linger<T>(most: Duration, pause: fn(), mut look: impl FnMut() -> Option<T>) -> Option<T> {
+fn linger<T>(most: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
     look().or_else(|| {
         let began = Instant::now();
-        iter::repeat_with(pause).take_while(|()| began.elapsed() < most).find_map(|()| look())
+        iter::repeat_with(hint::spin_loop).take_while(|()| began.elapsed() < most).find_map(|()| look())
     })
 }
 
@@ -127,13 +115,6 @@ impl Board {
     fn take(&self) -> Option<Work> {
         let stint = take(&self.stints).map(|(stint, view)| Work::Stint(stint, view));
         stint.or_else(|| take(&self.chores).map(Work::Chore))
-    }
-
-    fn await_work(&self) -> Option<Work> {
-        match self.is_eager.load(Relaxed) {
-            true => linger(EAGER_LINGER, thread::yield_now, || self.take()),
-            false => linger(LINGER, hint::spin_loop, || self.take()),
-        }
     }
 
     /// Waking a thread is slow, so each that wakes calls the next two.
@@ -175,7 +156,7 @@ impl Board {
     fn work(&self, sandbox: &mut Sandbox) {
         // A reader keeps its checkpoint's space from being reused, so none is kept during a sleep.
         let (mut meter, mut reader) = (ThreadMeter::new(), None);
-        while let Some(work) = self.await_work() {
+        while let Some(work) = linger(LINGER, || self.take()) {
             match work {
                 Work::Chore(chore) => chore.run(),
                 Work::Stint(mut stint, view) => {
