@@ -89,9 +89,12 @@ impl Committer {
     /// Whether to seal now. If not, ask again after more work, when the sync in progress ends, or at `wake_at`.
     /// `pace` is `None` if the kernel has nothing more to run.
     pub fn ends_batch(&mut self, now_us: u64, pace: Option<Pace>) -> bool {
+        // What a batch leaves over waits for a whole sync, so it is worth about that long to finish.
+        let sync_us = LONGEST_BATCH_US.min(self.spacing.sync_time.as_micros() as u64);
         let length_us = match pace {
-            None | Some(Pace::Now) if self.unwritten.is_none() => 0,
-            Some(Pace::Soon) if self.unwritten.is_none() => SHORTEST_BUSY_BATCH_US,
+            None if self.unwritten.is_none() => 0,
+            Some(Pace::Now) if self.unwritten.is_none() => sync_us,
+            Some(Pace::Soon) if self.unwritten.is_none() => sync_us.max(SHORTEST_BUSY_BATCH_US),
             Some(Pace::Later) => LONGEST_BULK_BATCH_US,
             None | Some(Pace::Now) if self.has_copies => LONGEST_BATCH_WITH_COPIES_US,
             _ => LONGEST_BATCH_US,
@@ -222,6 +225,16 @@ mod tests {
         rig.seal(10).turn(2, Waiting::Someone);
         rig.0.note_work(5);
         assert!(!rig.0.ends_batch(6, None) && rig.0.ends_batch(5 + LONGEST_BATCH_US, Some(Pace::Soon)));
+    }
+
+    #[test]
+    fn short_work_that_is_left_has_as_long_as_a_sync_to_join_the_batch() {
+        let ends = |now_us, pace| {
+            let mut rig = Rig::new();
+            rig.0.spacing.sync_time = Duration::from_micros(600);
+            rig.0.ends_batch(now_us, pace)
+        };
+        assert!(ends(1, None) && !ends(599, Some(Pace::Now)) && ends(600, Some(Pace::Now)));
     }
 
     #[test]

@@ -56,6 +56,11 @@ impl Engine {
         self.committer.spacing.sync_time = (self.recent_sync_time() * 7 + time) / 8;
     }
 
+    /// For what share of the last few hundredths of a second the kernel's thread has run, or waited for a core.
+    pub fn note_load(&mut self, percent: u64) {
+        self.committer.spacing.note_load(percent);
+    }
+
     pub fn recent_sync_time(&self) -> Duration {
         self.committer.spacing.sync_time
     }

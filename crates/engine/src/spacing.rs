@@ -24,6 +24,11 @@ const GROUPS_PER_SETTLEMENT: u64 = 5;
 /// If the operator has not said, a kernel spares this share of the two round trips to a peer and the rounds of those groups.
 const PATHS_PER_SPARE_WAIT: u64 = 6;
 const MOST_UNASKED_SPARE_US: u64 = 40_000;
+/// Nor is a wait any use to a thread that is short of time. So from the first of these loads to the second, its gap grows to so
+/// much for each peer that a group writes to, and for the group's own sync.
+const SHORT_OF_TIME_PERCENT: (u64, u64) = (70, 95);
+const BUSY_GAP_PER_PEER_US: u64 = 1000;
+const MOST_BUSY_GAP_US: u64 = 12_000;
 /// A gap is worth this much at most for each input of the last group, so it shrinks again if it gathers little.
 const GAP_PER_INPUT_US: u64 = 1000;
 /// One group in this many is watched for input, since that costs a look at the sockets.
@@ -41,6 +46,10 @@ pub(crate) struct Spacing {
     has_copies: bool,
     /// See [`crate::Options::spare_wait_us`].
     spare_us: Option<u64>,
+    /// See [`crate::Engine::note_load`]. It is a moving mean.
+    load_percent: u64,
+    /// How many peers the last group wrote to.
+    last_peers: u64,
     /// Requests and entries since the last group, and in it.
     inputs: (u64, u64),
     /// A moving mean over the batches that are sent.
@@ -82,7 +91,17 @@ impl Spacing {
     fn spare_gap_us(&self) -> u64 {
         let path_us = 2 * self.peer_round_trip_us + GROUPS_PER_SETTLEMENT * self.round_us.unwrap_or(0);
         let spare_us = self.spare_us.unwrap_or((path_us / PATHS_PER_SPARE_WAIT).min(MOST_UNASKED_SPARE_US));
-        (spare_us / GROUPS_PER_SETTLEMENT).min(self.inputs.1 * GAP_PER_INPUT_US)
+        (spare_us / GROUPS_PER_SETTLEMENT).max(self.busy_gap_us()).min(self.inputs.1 * GAP_PER_INPUT_US)
+    }
+
+    fn busy_gap_us(&self) -> u64 {
+        let (least, most) = SHORT_OF_TIME_PERCENT;
+        let widest_us = MOST_BUSY_GAP_US.min((self.last_peers + 1) * BUSY_GAP_PER_PEER_US);
+        widest_us * (self.load_percent.clamp(least, most) - least) / (most - least)
+    }
+
+    pub fn note_load(&mut self, percent: u64) {
+        self.load_percent = (3 * self.load_percent + percent.min(100) + 2) / 4;
     }
 
     /// The gap that the traffic calls for.
@@ -120,7 +139,8 @@ impl Spacing {
         self.inputs = (0, if std::mem::take(&mut self.has_backlog) { 0 } else { self.inputs.0 });
         let longest_us = if self.has_copies { LONGEST_GAP_WITH_COPIES_US } else { LONGEST_GAP_US };
         let for_syncs_us = (SYNCS_PER_GAP * self.sync_time.as_micros() as u64).min(longest_us);
-        let for_peers_us = GAP_PER_PEER_US * std::mem::take(&mut self.peers);
+        self.last_peers = std::mem::take(&mut self.peers);
+        let for_peers_us = GAP_PER_PEER_US * self.last_peers;
         let gap_us = for_syncs_us.max(for_peers_us).max(self.wide_gap_us()).min(self.most_gap_us());
         let rested_us = if self.is_crowded() { began_us.max(self.next_us).min(now_us) + gap_us } else { 0 };
         let overlap_us = self.round_us.unwrap_or(0) / ROUNDS_IN_FLIGHT;
@@ -195,6 +215,19 @@ mod tests {
         assert_eq!([gap_us(100_000, SYNC_US, 500, 0), gap_us(100_000, SYNC_US, 3, 0)], [20_000, 3000]);
         assert_eq!(gap_us(100_000, SYNC_US, 500, 1), SYNCS_PER_GAP * SYNC_US);
         assert_eq!([gap_us(100_000, SYNC_US + 1, 500, 0), gap_us(0, SYNC_US, 500, 0)], [0, 0]);
+    }
+
+    #[test]
+    fn a_thread_that_is_short_of_time_spaces_its_groups_by_the_peers_that_they_write_to() {
+        let gap_us = |spare_us, load_percent, peers| {
+            let seal = |spacing: &mut Spacing| {
+                (spacing.inputs.0, spacing.peers) = (500, peers);
+                spacing.note_load(load_percent);
+            };
+            gaps_with_us(&mut Spacing::new(false, spare_us), SYNC_US, seal)[99]
+        };
+        assert_eq!([gap_us(None, 70, 11), gap_us(None, 100, 2)], [SYNCS_PER_GAP * SYNC_US, 3000]);
+        assert_eq!([gap_us(None, 100, 50), gap_us(Some(10_000), 100, 50)], [MOST_BUSY_GAP_US, 2000]);
     }
 
     #[test]

@@ -3,6 +3,9 @@
 //! It is timed only while the link has other business, so it keeps no link open and no kernel awake.
 
 const TIMING_GAP_US: u64 = 1_000_000;
+/// A link that carries little is timed less often once it has been timed a few times, since that takes two more packets each way.
+const LIGHT_GAP_US: u64 = 20 * TIMING_GAP_US;
+const FIRST_TIMINGS: u64 = 3;
 /// A peer that asks more often is not answered, so it cannot fill our buffer.
 const ECHO_GAP_US: u64 = TIMING_GAP_US / 10;
 
@@ -11,6 +14,7 @@ pub(crate) struct RoundTrip {
     pub last_us: Option<u64>,
     pub least_us: Option<u64>,
     asked_at_us: Option<u64>,
+    timings: u64,
     unanswered_since_us: Option<u64>,
     echoed_at_us: Option<u64>,
 }
@@ -24,8 +28,10 @@ fn is_due(last_us: &mut Option<u64>, gap_us: u64, now_us: u64) -> bool {
 }
 
 impl RoundTrip {
-    pub fn asks(&mut self, now_us: u64) -> bool {
-        let asks = is_due(&mut self.asked_at_us, TIMING_GAP_US, now_us);
+    pub fn asks(&mut self, now_us: u64, is_light: bool) -> bool {
+        let gap_us = if is_light && self.timings >= FIRST_TIMINGS { LIGHT_GAP_US } else { TIMING_GAP_US };
+        let asks = is_due(&mut self.asked_at_us, gap_us, now_us);
+        self.timings += u64::from(asks);
         self.unanswered_since_us = self.unanswered_since_us.or(asks.then_some(now_us));
         asks
     }

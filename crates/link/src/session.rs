@@ -275,7 +275,7 @@ impl Link {
     }
 
     fn time_round_trip(&mut self, now_us: u64) {
-        if self.round_trip.asks(now_us) {
+        if self.round_trip.asks(now_us, self.waiting.is_empty() && self.meter.is_light()) {
             self.write(&Frame::Timed { at_us: now_us });
         }
     }

@@ -74,6 +74,11 @@ impl Meter {
         (self.sent_bytes, self.unsent_bytes) = (self.sent_bytes + bytes, unsent_bytes);
     }
 
+    /// Whether too little is waiting for the round trip to bear on whether the line is full.
+    pub fn is_light(&self) -> bool {
+        self.sent_bytes.saturating_add(self.unsent_bytes) < FULL_BYTES.0 / 4
+    }
+
     pub fn hear_ack(&mut self, received: u64, round_trip: &RoundTrip) {
         let (now_us, mut bytes, mut delay_us) = (self.now_us, 0, u64::MAX);
         while let Some((_, its_bytes, at_us)) = self.sent.pop_front_if(|(last, ..)| *last <= received) {
@@ -124,7 +129,7 @@ mod tests {
         for burst_s in [12, 29] {
             let (mut meter, mut round_trip) = (Meter::default(), RoundTrip::default());
             round_trip.hear_echo(1000, 0);
-            round_trip.asks(1000);
+            round_trip.asks(1000, false);
             (1..=30).for_each(|number| meter.note_sent(number, 1_000_000, 0));
             let mut learnt = 0;
             for second in 1..=30 {

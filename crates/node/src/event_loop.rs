@@ -89,7 +89,9 @@ impl EventLoop {
         }
         self.step(Self::take_inputs)?;
         while !self.has_stopped() {
-            self.load.review(shared.started.elapsed().as_micros() as u64);
+            if let Some(percent) = self.load.review(shared.started.elapsed().as_micros() as u64) {
+                self.running.iter_mut().for_each(|running| running.engine.note_load(percent));
+            }
             let is_apart = self.home.set_apart(self.load.help == Help::SyncsAndSockets);
             self.running.iter_mut().for_each(|running| running.set_help(self.load.help, is_apart));
             let has_work = self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready);

@@ -3,15 +3,20 @@
 //! Handing work over costs two wake-ups, and makes for more and colder batches. It pays only once the thread would otherwise
 //! be short of time, so the choice follows the share of a core that the thread has lately used. journal/threads.md has the figures.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem::replace,
+    time::{Duration, Instant},
+};
 
-use crate::meter::{process_time, thread_time};
+use crate::meter::{process_time, starved_time, thread_time};
 
 const WINDOW_US: u64 = 50_000;
 const BUSY_PERCENT: u64 = 70;
 const STILL_BUSY_PERCENT: u64 = 35;
 /// Of the whole process. Many HTTP clients may leave the kernel's thread little to do, but only while it has help.
 const ALL_STILL_BUSY_PERCENT: u64 = 80;
+/// A thread that runs for less does not ask how long it has waited for a core.
+const QUIET_PERCENT: u64 = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
 pub(crate) enum Help {
@@ -38,6 +43,8 @@ pub(crate) struct Load {
     began_us: u64,
     /// By the thread, and by the process.
     used: [Duration; 2],
+    /// Unless the thread was quiet in the last window.
+    starved: Option<Duration>,
     pub help: Help,
 }
 
@@ -51,14 +58,15 @@ impl Load {
         }
     }
 
-    /// At each turn of the loop.
-    pub fn review(&mut self, now_us: u64) {
-        let window_us = now_us - self.began_us;
-        if window_us >= WINDOW_US {
-            let before = std::mem::replace(&mut self.used, [thread_time(), process_time()]);
-            let used_us = [0, 1].map(|nth| self.used[nth].saturating_sub(before[nth]).as_micros() as u64);
-            (self.began_us, self.help) = (now_us, self.help.after(used_us.map(|us| 100 * us / window_us)));
-        }
+    /// At each turn of the loop. If a window has ended, gives the share of it in which the thread ran or waited for a core.
+    pub fn review(&mut self, now_us: u64) -> Option<u64> {
+        let window_us = Some(now_us - self.began_us).filter(|us| *us >= WINDOW_US)?;
+        let percent = |now: Duration, before| 100 * now.saturating_sub(before).as_micros() as u64 / window_us;
+        let before = replace(&mut self.used, [thread_time(), process_time()]);
+        let used = [0, 1].map(|nth| percent(self.used[nth], before[nth]));
+        (self.began_us, self.help) = (now_us, self.help.after(used));
+        let before = replace(&mut self.starved, (used[0] >= QUIET_PERCENT).then(starved_time));
+        Some(used[0] + self.starved.zip(before).map_or(0, |(now, before)| percent(now, before)))
     }
 }
 

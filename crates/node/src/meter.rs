@@ -29,6 +29,12 @@ pub(crate) fn process_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("a process's time is not negative")
 }
 
+/// How long the thread has waited for a core. Not every system keeps it.
+pub(crate) fn starved_time() -> Duration {
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(figures.split(' ').nth(1).and_then(|ns| ns.parse().ok()).unwrap_or(0))
+}
+
 /// The first use of the counter times it, which on a busy machine can take 200 ms. A new leader must not wait for that.
 pub(crate) fn calibrate() {
     LazyLock::force(&COUNTER);
@@ -43,10 +49,10 @@ impl ThreadMeter {
 
 impl Meter for ThreadMeter {
     fn thread_time(&self) -> Option<ThreadTime> {
-        // Its second field is the time spent on a run queue. Not every system keeps it.
-        let figures = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-        let starved_ns = figures.split(' ').nth(1).and_then(|ns| ns.parse().ok()).unwrap_or(0);
-        Some(ThreadTime { ran_ns: thread_time().as_nanos() as u64, starved_ns })
+        Some(ThreadTime {
+            ran_ns: thread_time().as_nanos() as u64,
+            starved_ns: starved_time().as_nanos() as u64,
+        })
     }
 
     fn lap_ns(&mut self) -> u64 {

@@ -22,6 +22,21 @@ fn a_retirement_is_said_and_heard_only_by_its_own_frame() {
 }
 
 #[test]
+fn a_message_now_and_then_soon_takes_only_its_own_packet_and_an_acknowledgement() {
+    let (mut pair, pool) = (Pair::new(40), &mut Pool::default());
+    let mut writes_for = |messages| {
+        let before = pair.near.writes + pair.far.writes;
+        for _ in 0..messages {
+            pair.near.backlog = 1;
+            pair.run(1500, pool);
+        }
+        pair.near.writes + pair.far.writes - before
+    };
+    assert!(writes_for(4) > 4 * 2);
+    assert_eq!(writes_for(10), 10 * 2);
+}
+
+#[test]
 fn both_ends_of_a_link_time_its_round_trip() {
     let mut pair = Pair::new(40);
     pair.near.backlog = 100_000;
