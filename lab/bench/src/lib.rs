@@ -12,6 +12,7 @@ mod bystanders;
 mod claims;
 mod commit;
 mod cycles;
+mod door;
 mod drops;
 mod failover;
 mod features;
@@ -62,6 +63,8 @@ enum Benchmark {
     Pair(pair::Args),
     /// Swaps through the client interface: alone, at saturation and beyond it.
     Settle(settle::Args),
+    /// Calls in the shape of a swap, to a vat that does nothing: what their way in and out costs.
+    Door(door::Args),
     /// Two and five times saturation, from clients that repeat and never back off.
     Overload(overload::Args),
     /// A swap's wait and cost by each protocol, alone and under load.
@@ -115,7 +118,8 @@ enum Benchmark {
 /// Kernels run as `kernel DIR` subcommands of the running program.
 pub fn run(args: Args) -> Result<ExitCode> {
     // The kernels need the other cores, and a load that is spread over idle threads spends its time in waking them.
-    let is_saturating = matches!(args.benchmark, Benchmark::Settle(_) | Benchmark::Pay(_));
+    let is_saturating =
+        matches!(args.benchmark, Benchmark::Settle(_) | Benchmark::Door(_) | Benchmark::Pay(_));
     let threads =
         if is_saturating { (std::thread::available_parallelism()?.get() / 4).clamp(1, 4) } else { 4 };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
@@ -125,6 +129,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         match &args.benchmark {
             Benchmark::Pair(args) => pair::run(args, rig, out).await,
             Benchmark::Settle(args) => settle::run(args, rig, out).await,
+            Benchmark::Door(args) => door::run(args, rig, out).await,
             Benchmark::Overload(args) => overload::run(args, rig, out).await,
             Benchmark::Rounds(args) => rounds::run(args, rig, out).await,
             Benchmark::Probe(args) => tokio::task::block_in_place(|| rounds::probe_across(args, rig, out)),

@@ -25,6 +25,12 @@ fn each_call_on_a_busy_pair_runs_once_and_gets_its_own_answer() {
 }
 
 #[test]
+fn each_call_in_a_batch_runs_once_and_gets_its_own_answer() {
+    let figures = bench("door --seconds 0.5 --window 256", "cpu_us_per_call calls_per_crank");
+    assert!(figures["calls_per_crank"].as_f64() > Some(1.0), "{figures}");
+}
+
+#[test]
 fn each_call_between_typescript_vats_runs_once() {
     bench(
         "typescript --seconds 0.5 --window 64 --backlog 500",

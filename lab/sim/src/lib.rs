@@ -15,5 +15,5 @@ pub use oracle::{Id, Vat};
 pub use random::{FIRST_CRAMPED_SEED, FIRST_HASTY_SEED, FIRST_SEED_WITH_CORES, FIRST_WIDE_SEED};
 pub use runner::{Args, Report, run, run_seed, run_seeds};
 pub use stage::Counters;
-pub use vat::{Answer, Crank, Finish, Ref, Task};
+pub use vat::{Answer, Crank, Finish, Ref, Task, till};
 pub use world::{Backup, Restore, Setup, Url, World, batch, encode, export_of, kernel_id};

@@ -149,7 +149,6 @@ impl Clients {
 }
 
 /// What to do about a request that is not refused.
-#[expect(clippy::large_enum_variant, reason = "it is never kept, and most are calls")]
 enum Verdict {
     Reply(Reply),
     /// With what the call was to, unless this is a look-up.

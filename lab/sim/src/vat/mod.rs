@@ -6,6 +6,7 @@
 mod crank;
 mod payload;
 mod random;
+pub mod till;
 
 use std::{
     cell::Cell,
@@ -146,6 +147,16 @@ impl NativeVm {
         let mut stage = self.stage.borrow_mut();
         let (savepoint, breaks) = (stage.oracle.savepoint(self.kernel), stage.breaks.len());
         (self.last, stage.oracle.made) = ((savepoint, None), Default::default());
+        if let Some(end) = till::crank(delivery, host) {
+            return (
+                if stage.sick.contains(&self.kernel) {
+                    End::HostFailed("the machine is sick".into())
+                } else {
+                    end
+                },
+                2000,
+            );
+        }
         let mut crank = Crank::new(host, &mut stage, self.kernel);
         let end = match delivery {
             Delivery::Start { args } => crank.start(args),

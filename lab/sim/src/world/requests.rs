@@ -76,7 +76,9 @@ impl World {
         let open = self.requests.open.get_mut(&id).expect("read above");
         (open.machine, open.tries) = (Some(machine), open.tries + 1);
         let (stream, request) = (open.stream, open.request.clone());
-        if let Request::Call { key: Some(_), args, .. } = &request {
+        if let Request::Call { key: Some(_), method, args, .. } = &request
+            && method != crate::till::TAKE
+        {
             self.stage.borrow_mut().oracle.present_key(Id(Payload::decode(&args.body).number));
         }
         self.with_engine(machine, |engine| engine.request_on(stream, id, request));

@@ -5,6 +5,7 @@ mod backlogs;
 mod backpressure;
 mod backups;
 mod barrier;
+mod batches;
 mod bystanders;
 mod clocks;
 mod cold;

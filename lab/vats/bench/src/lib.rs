@@ -10,6 +10,7 @@ mod references;
 mod rings;
 mod sizes;
 mod stamps;
+mod tills;
 
 use vatkeep_sdk::prelude::*;
 
@@ -21,6 +22,7 @@ use references::{Item, Keeper};
 use rings::{Link, Smith};
 use sizes::Sizes;
 use stamps::Stamper;
+use tills::Till;
 
 #[object]
 pub struct Bench {}
@@ -41,6 +43,10 @@ impl Bench {
 
     pub fn register(&self) -> Ref<Register> {
         Ref::new(Register::new())
+    }
+
+    pub fn till(&self) -> Ref<Till> {
+        Ref::new(Till::default())
     }
 
     pub fn hog(&self) -> Ref<Hog> {
@@ -70,6 +76,6 @@ impl Vat for Bench {
     }
 }
 
-vat!(Bench, Sink, Source, Payer, Keeper, Item, Smith, Link, Sizes, Hog, Stamper, Register);
+vat!(Bench, Sink, Source, Payer, Keeper, Item, Smith, Link, Sizes, Hog, Stamper, Register, Till);
 export!(run);
 vatkeep_sdk::routine! { payments: [*], reads: [] }
