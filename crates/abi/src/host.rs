@@ -199,6 +199,10 @@ pub trait Host {
         args: Value<'_>,
         span_ms: u64,
     ) -> Result<Handle, Fault>;
+    /// The rejected promise that [`Host::call_expiring`] would give, if that outbox is too far behind. It sends nothing.
+    fn refusal_if_late(&mut self, _target: Handle, _span_ms: u64) -> Result<Option<Handle>, Fault> {
+        Ok(None)
+    }
     /// Sends a call with no result. Returns the code if backpressure refuses it. Any later failure comes back as
     /// [`crate::Delivery::SendFailed`], with `label`.
     fn notify(

@@ -294,6 +294,12 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn refusal_if_late(&mut self, target: Handle, span_ms: u64) -> Result<Option<Handle>, Fault> {
+        let refusal = imports::refusal_if_late(target, span_ms);
+        Ok((refusal != NONE).then_some(Handle(refusal as u32)))
+    }
+
+    #[inline]
     fn notify(
         &mut self,
         target: Handle,

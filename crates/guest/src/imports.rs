@@ -92,6 +92,7 @@ unsafe extern "C" {
         args: &RawValue<'_>,
         span_ms: u64,
     ) -> Handle;
+    pub safe fn refusal_if_late(target: Handle, span_ms: u64) -> u64;
     /// Returns the refusal's code, if there is one.
     pub safe fn notify(target: Handle, method: &Span<'_, u8>, args: &RawValue<'_>, label: u64) -> u64;
 

@@ -334,6 +334,7 @@ impl Host for Asker {
         granted(address: &str, name: &str) -> Handle;
         call(target: Handle, method: &str, args: Value<'_>) -> Handle;
         call_expiring(target: Handle, method: &str, args: Value<'_>, span_ms: u64) -> Handle;
+        refusal_if_late(target: Handle, span_ms: u64) -> Option<Handle>;
         notify(target: Handle, method: &str, args: Value<'_>, label: u64) -> Option<Code>;
         open(deadline: Option<Deadline>) -> (Handle, Handle);
         fulfil(resolver: Handle, value: Value<'_>) -> bool;

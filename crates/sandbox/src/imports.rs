@@ -380,6 +380,9 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
         call_expiring(target: u32, method: u32, value: u32, span_ms: u64) => act(|args, host| {
             Ok(host.call_expiring(Handle(target), args.text(method)?, args.value(value)?, span_ms)?.0)
         });
+        refusal_if_late(target: u32, span_ms: u64) => act(|_, host| {
+            Ok(host.refusal_if_late(Handle(target), span_ms)?.map_or(NONE, |refusal| refusal.0.into()))
+        });
         notify(target: u32, method: u32, value: u32, label: u64) => act(|args, host| {
             let refusal = host.notify(Handle(target), args.text(method)?, args.value(value)?, label)?;
             Ok(refusal.map_or(NONE, |code| place(&CODES, code).into()))

@@ -298,6 +298,18 @@ impl<T> Clone for Expiring<T> {
 
 impl<T> Copy for Expiring<T> {}
 
+impl<T> Expiring<T> {
+    /// Fails as a call would, if the way to the target's kernel is too far behind for its span. It sends nothing, so work that
+    /// needs several kernels can be refused before any of them has heard of it.
+    pub fn check(self) -> crate::Result<()> {
+        trace_use(self.target.0, 0);
+        let refusal: Option<Promise<()>> = history::own_step(|| {
+            crank::host(|host| host.refusal_if_late(self.target.0, self.span_ms)).map(Promise::from_handle)
+        });
+        refusal.map_or(Ok(()), |refusal| refusal.outcome())
+    }
+}
+
 #[inline(never)]
 fn send_expiring(target: Handle, span_ms: u64, method: &str, args: &dyn AnyValue) -> Handle {
     traced(target, method, args, |args| {

@@ -500,11 +500,8 @@ impl<G: Ground> Host for Crank<'_, G> {
         args: Value<'_>,
         span_ms: u64,
     ) -> Result<Handle, Fault> {
-        if let Some(refusal) = self.ground.refuse_if_late(self.draft, target, span_ms)? {
-            self.new_call(target, method, args)?;
-            self.draft.refusal = Some(refusal.code);
-            let result = PromiseId(self.ground.draw_id());
-            return Ok(self.draft.add(result.into(), Change::Refused(Box::new(refusal))));
+        if let Some(refusal) = self.refusal_if_late(target, span_ms)? {
+            return self.new_call(target, method, args).map(|_| refusal);
         }
         let place = self.draft.acts.len();
         let result = self.call(target, method, args)?;
@@ -512,6 +509,14 @@ impl<G: Ground> Host for Crank<'_, G> {
             *expires_in_ms = Some(span_ms);
         }
         Ok(result)
+    }
+
+    fn refusal_if_late(&mut self, target: Handle, span_ms: u64) -> Result<Option<Handle>, Fault> {
+        let Some(refusal) = self.ground.refuse_if_late(self.draft, target, span_ms)? else { return Ok(None) };
+        self.charge(CALL_BYTES)?;
+        self.draft.refusal = Some(refusal.code);
+        let result = PromiseId(self.ground.draw_id());
+        Ok(Some(self.draft.add(result.into(), Change::Refused(Box::new(refusal)))))
     }
 
     fn notify(
