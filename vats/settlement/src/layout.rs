@@ -37,7 +37,6 @@ thread_local! {
 
 /// For a try, or a row of a feed, that could be kept either way.
 #[inline(always)]
-#[allow(dead_code)]
 pub(crate) fn is_apart(is_cheaper: bool, number: u64) -> bool {
     #[cfg(not(target_arch = "wasm32"))]
     let chosen = CHOSEN.get();

@@ -13,6 +13,7 @@ mod packing;
 mod party;
 pub mod resync;
 mod retention;
+mod runs;
 mod scope;
 pub mod wire;
 mod words;

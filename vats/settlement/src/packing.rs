@@ -4,6 +4,7 @@
 use std::{
     cell::OnceCell,
     ops::{Deref, Range},
+    rc::Rc,
 };
 
 use postcard::ser_flavors::Flavor;
@@ -50,32 +51,131 @@ pub fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
     postcard::from_bytes(bytes).expect("this vat packed it")
 }
 
+/// This and the next two write what `append` would.
+#[inline(always)]
+pub fn put_number(row: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        row.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    row.push(number as u8);
+}
+
+#[inline(always)]
+pub fn put_count(row: &mut Vec<u8>, count: usize) {
+    put_number(row, count as u64);
+}
+
+#[inline(never)]
+pub fn put_bytes(row: &mut Vec<u8>, bytes: &[u8]) {
+    put_count(row, bytes.len());
+    if !bytes.is_empty() {
+        row.extend_from_slice(bytes);
+    }
+}
+
+/// For a part of a row that this vat has laid out by hand. Its ranges are of the whole row.
+pub struct Reader<'a> {
+    row: &'a [u8],
+    at: usize,
+}
+
+impl<'a> Reader<'a> {
+    #[inline(always)]
+    pub fn new(row: &'a [u8], part: Range<usize>) -> Self {
+        Self { row: &row[..part.end], at: part.start }
+    }
+
+    #[inline(always)]
+    pub fn byte(&mut self) -> u8 {
+        self.at += 1;
+        self.row[self.at - 1]
+    }
+
+    #[inline(always)]
+    pub fn array<const N: usize>(&mut self) -> [u8; N] {
+        self.at += N;
+        *self.row[..self.at].last_chunk().expect("it has just been passed")
+    }
+
+    #[inline(always)]
+    pub fn word(&mut self) -> u64 {
+        u64::from_le_bytes(self.array())
+    }
+
+    #[inline(always)]
+    pub fn number(&mut self) -> u64 {
+        let (mut number, mut shift) = (0, 0);
+        loop {
+            let byte = self.byte();
+            number |= u64::from(byte & 0x7f).wrapping_shl(shift);
+            if byte < 0x80 {
+                return number;
+            }
+            shift += 7;
+        }
+    }
+
+    #[inline(always)]
+    pub fn count(&mut self) -> usize {
+        self.number() as usize
+    }
+
+    #[inline(always)]
+    pub fn range(&mut self) -> Range<usize> {
+        let length = self.count();
+        self.at += length;
+        self.at - length..self.at
+    }
+
+    pub fn bytes(&mut self) -> Bytes {
+        match self.range() {
+            range if range.is_empty() => Bytes::new(),
+            range => self.row[range].to_vec().into(),
+        }
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.at == self.row.len()
+    }
+
+    /// For what is left out if nothing follows it.
+    #[inline(always)]
+    pub fn packed_or_default<T: Deserialize<'a> + Default>(&mut self) -> T {
+        if self.is_at_end() { T::default() } else { self.packed() }
+    }
+
+    #[inline(never)]
+    fn packed<T: Deserialize<'a>>(&mut self) -> T {
+        let (value, rest) = postcard::take_from_bytes(&self.row[self.at..]).expect("this vat packed it");
+        self.at = self.row.len() - rest.len();
+        value
+    }
+}
+
 /// A part of a row that never changes. It is packed once, and unpacked only in the cranks that look at it.
 pub struct Fixed<T> {
-    /// The row that it was read from, or else only itself.
-    bytes: Bytes,
+    source: Rc<Bytes>,
     place: Range<usize>,
     value: OnceCell<Box<T>>,
 }
 
-impl<T: Serialize> Fixed<T> {
-    pub fn new(value: T) -> Self {
-        let bytes = pack(&value);
-        Self { place: 0..bytes.len(), bytes, value: Box::new(value).into() }
+impl<T> Fixed<T> {
+    pub fn new(value: T, packed: Bytes) -> Self {
+        Self { place: 0..packed.len(), source: Rc::new(packed), value: Box::new(value).into() }
     }
 
-    /// It is not the first thing in its row.
-    pub fn within(row: Bytes, place: Range<usize>) -> Self {
-        Self { bytes: row, place, value: OnceCell::new() }
+    pub fn within(source: Rc<Bytes>, place: Range<usize>) -> Self {
+        Self { source, place, value: OnceCell::new() }
     }
 
     pub fn packed(&self) -> &[u8] {
-        &self.bytes[self.place.clone()]
+        &self.source[self.place.clone()]
     }
 
-    /// It is empty unless it was read from one.
-    pub fn row(&self) -> &[u8] {
-        if self.place.start > 0 { &self.bytes } else { &[] }
+    /// The row that it was read from, or else only itself.
+    pub fn source(&self) -> &[u8] {
+        &self.source
     }
 }
 
@@ -83,6 +183,6 @@ impl<T: DeserializeOwned> Deref for Fixed<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        self.value.get_or_init(|| unpack(&self.bytes[self.place.clone()]))
+        self.value.get_or_init(|| unpack(self.packed()))
     }
 }

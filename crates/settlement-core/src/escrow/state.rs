@@ -183,6 +183,7 @@ impl Part {
             | u8::from(may_disagree) << 7
     }
 
+    #[inline]
     pub fn from_byte(byte: u8) -> Self {
         use Stage::*;
         const STAGES: [Stage; 8] = [Asked, Held, Absent, Unknown, Recalled, Done, Unmarked, Revived];

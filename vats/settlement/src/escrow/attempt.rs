@@ -8,12 +8,12 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::escrow::{self as rules, Answer, Attempt, Bar, Clock, Failure, Site};
 pub(super) use vatkeep_settlement_core::escrow::{Event, Owed, Stage};
 
-use super::{Label, Outcome, Posting, Status, evidence::Delay};
+use super::{Label, Outcome, Posting, Status, evidence::Delay, replies::Seat, tries::Home};
 use crate::{
     Cause, Refusal, Side,
     cause::Reason,
     id::{Id, IdKey},
-    packing::Fixed,
+    packing::{Fixed, append, put_bytes, put_count},
     wire::{Move, Objection, Owner},
 };
 
@@ -62,6 +62,22 @@ impl Part {
 impl Terms {
     pub fn head(&self, begun: Moment) -> Head {
         Head { is_early: self.is_early, ..Head::new(begun.0, self.timeout_ms, self.has_when) }
+    }
+
+    /// As `pack` would. Also says where that has each part's ledger.
+    fn pack(&self) -> (Bytes, Vec<Parcel>) {
+        let Self { submitted, parts, reference, timeout_ms, has_when, is_early, when_from, id_per_payer } =
+            self;
+        let (mut packed, mut parcels) = (Vec::with_capacity(128), Vec::with_capacity(parts.len()));
+        append(&mut packed, submitted);
+        put_count(&mut packed, parts.len());
+        for Part { ledger, named, moves, currency, keeps_terms, is_beside: _ } in parts {
+            put_bytes(&mut packed, ledger.as_bytes());
+            parcels.push(Parcel { name: packed.len() - ledger.len()..packed.len(), memo: Bytes::new() });
+            append(&mut packed, &(named, moves, currency, keeps_terms));
+        }
+        append(&mut packed, &(reference, timeout_ms, has_when, is_early, when_from, id_per_payer));
+        (packed.into(), parcels)
     }
 }
 
@@ -116,7 +132,7 @@ impl Clock for At {
 pub(super) struct Parcel {
     /// Until the reserve has left.
     pub memo: Bytes,
-    /// Where the try's `row` has the ledger's name, if it does.
+    /// Where the source of the try's terms has the ledger's name, if that is known.
     pub name: Range<usize>,
 }
 
@@ -138,8 +154,13 @@ pub(super) struct Try {
     pub applied: Vec<Time>,
     /// The fingerprint of its condition.
     pub when: Option<u64>,
-    /// Its client waits on a promise in `replies`.
+    /// Its client [waits](super::replies): in its `seat`, or else on a promise of its own.
     pub has_reply: bool,
+    pub seat: Option<Seat>,
+    /// These three are as it was read.
+    pub home: Home,
+    pub stored_bytes: usize,
+    pub was_undecided: bool,
 }
 
 impl Deref for Try {
@@ -194,19 +215,23 @@ fn is_lost(error: &Error) -> bool {
 
 impl Try {
     pub fn new(id: Id, terms: Terms, head: Head) -> Self {
-        let count = terms.parts.len();
+        let (count, (packed, parcels)) = (terms.parts.len(), terms.pack());
         Self {
             id,
             leg_count: terms.parts.iter().map(|part| part.moves.len() as u32).sum(),
             id_per_payer: terms.id_per_payer,
-            life: Attempt::begin(Fixed::new(terms), head, vec![rules::Part::default(); count]),
-            parcels: vec![Parcel::default(); count],
+            life: Attempt::begin(Fixed::new(terms, packed), head, vec![rules::Part::default(); count]),
+            parcels,
             note: Bytes::new(),
             sealed: Bytes::new(),
             timeline: Vec::new(),
             applied: Vec::new(),
             when: None,
             has_reply: false,
+            seat: None,
+            home: Home::Apart,
+            stored_bytes: 0,
+            was_undecided: false,
         }
     }
 

@@ -4,7 +4,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Label, Outcome, Posting, Status, attempt::Try, migrate::EARLIER};
+use super::{Escrow, Label, Outcome, Posting, Status, attempt::Try, migrate::EARLIER, tries::Near};
 use crate::{Cursor, Page, Side, id::Id, resync::weight};
 
 /// A page of settlements ends once they have this many legs, so that reading it fits in a crank.
@@ -22,6 +22,8 @@ pub(super) struct Kept {
     pub settled_by: Option<String>,
     pub reference: Option<String>,
     pub is_finished: bool,
+    /// It began in version 0.6 or later.
+    pub is_try: bool,
     /// Of a try's row, which has its memos until they are sent.
     pub bytes: usize,
 }
@@ -50,7 +52,7 @@ impl Found {
 }
 
 impl Escrow {
-    fn show_try(&self, number: u64, attempt: Try) -> Kept {
+    fn show_try(&self, number: u64, attempt: &Try) -> Kept {
         let mut status = attempt.status();
         let is_sound = |ledger: &str| self.is_ready(&self.links.get(ledger));
         status.funded = status.funded
@@ -65,13 +67,20 @@ impl Escrow {
             when: attempt.when,
             settled_by: attempt.owner().map(|owner| owner.escrow.clone()),
             is_finished: attempt.is_finished(),
-            bytes: attempt.stored_bytes(),
+            is_try: true,
+            bytes: attempt.stored_bytes,
             reference: attempt.terms.reference.clone(),
         }
     }
 
     pub(super) fn look_up(&self, number: u64) -> Option<Kept> {
-        let attempt = self.attempt(number).map(|attempt| self.show_try(number, attempt));
+        self.look_up_near(number, &mut Near::default())
+    }
+
+    pub(super) fn look_up_near(&self, number: u64, near: &mut Near) -> Option<Kept> {
+        let mut found = Vec::with_capacity(1);
+        self.tries.read(number, near, &mut found);
+        let attempt = found.first().map(|it| self.show_try(number, &it.attempt));
         attempt.or_else(|| self.earlier.numbered(number).map(|record| self.show_record(number, record)))
     }
 
@@ -137,7 +146,7 @@ impl Escrow {
             let record = records.next_if(|(number, _)| tries.peek().is_none_or(|(next, _)| number < next));
             let record = record
                 .map(|(number, record)| self.show_record(number, record.with_progress(progress(number))));
-            record.or_else(|| tries.next().map(|(number, attempt)| self.show_try(number, attempt)))
+            record.or_else(|| tries.next().map(|(number, attempt)| self.show_try(number, &attempt)))
         });
         let numbered = numbered.map(|kept| (Cursor::Number(kept.number), Some(kept)));
         page_of(earlier.chain(numbered), limit)
@@ -145,7 +154,8 @@ impl Escrow {
 
     pub(super) fn list_unfinished(&self, after: Option<u64>, limit: Option<usize>) -> Page<Status, u64> {
         let open = self.open.from(after.map_or(0, |after| after.saturating_add(1)));
-        page_of(open.map(|number| (number, self.look_up(number))), limit)
+        let mut near = Near::default();
+        page_of(open.map(|number| (number, self.look_up_near(number, &mut near))), limit)
     }
 }
 

@@ -221,6 +221,9 @@ impl Escrow {
         let is_checked = |due: Moment| is_last || now > due;
         also.extend(timeouts.iter().filter(|(_, due)| is_checked(*due)).map(|(number, _)| number));
         let mut round = self.take_up(also);
+        if round.len() > 1 {
+            vatkeep_sdk::declare_items(round.len() as _);
+        }
         if timeouts.iter().any(|(_, due)| now > *due) {
             self.advance(&mut round);
         }
@@ -362,7 +365,7 @@ impl Escrow {
             {
                 None
             }
-            None => Some(Next::Later(self.promise_answer(number, attempt))),
+            None => Some(Next::Later(self.replies.promise(number, attempt))),
         };
         if next.is_none()
             && aloft.earlier.is_empty()

@@ -3,21 +3,22 @@
 //! That takes one more crank, and comes too late to refuse a client for a full link. So a new settlement is gathered only
 //! if it is likely to have company: each of its ledgers has just taken a reserve, and some have yet to be voted on.
 
-use vatkeep_sdk::prelude::*;
+use vatkeep_sdk::{declare_items, prelude::*};
 
 use super::{
     Escrow,
     attempt::Try,
     courier::{Courier, Task},
     flight::{Aloft, Flight},
-    links::{Flow, Link},
+    links::hash_of,
     round::{InHand, Round},
+    tries::Near,
 };
 
 /// How long a link that has taken a reserve is believed to have room. Then a try goes alone to each ledger.
 const TRUST: Duration = Duration::from_millis(60);
 /// What one crank sends at most, unless it is one try. It takes a ledger about a millisecond.
-const MOST_LEGS: usize = 200;
+const MOST_LEGS: usize = 256;
 const MOST_BYTES: usize = 128 << 10;
 /// With so many, a shared message would save less than it costs to store and read them again.
 const TRIES_PER_LEDGER: usize = 6;
@@ -37,7 +38,7 @@ pub(super) struct Gathering {
 }
 
 fn ledger_bit(name: &[u8]) -> u64 {
-    1 << (name.iter().copied().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into())) % 61)
+    1 << (hash_of(name) % 61)
 }
 
 fn ledger_bits(attempt: &Try) -> u64 {
@@ -48,24 +49,38 @@ fn ledger_bits(attempt: &Try) -> u64 {
 #[derive(Default)]
 pub(super) struct Load {
     pub round: Round,
+    near: Near,
+    weight: Weight,
+}
+
+#[derive(Default)]
+pub(super) struct Weight {
     legs: usize,
     bytes: usize,
 }
 
-impl Load {
-    /// Returns false if it does not fit. A try that has finished still counts a little.
-    pub fn add(&mut self, escrow: &Escrow, number: u64) -> bool {
-        let next = escrow.in_hand(number);
-        let (legs, bytes) = next.as_ref().map_or((1, 0), |InHand { attempt, .. }| {
+impl Weight {
+    /// Returns false if it is now too much. A try that has finished still counts a little.
+    pub fn add(&mut self, next: Option<&Try>) -> bool {
+        let (legs, bytes) = next.map_or((1, 0), |attempt| {
             (
                 attempt.leg_count as usize,
                 attempt.parcels.iter().map(|it| it.memo.len() + attempt.note.len()).sum(),
             )
         });
         (self.legs, self.bytes) = (self.legs + legs, self.bytes + bytes);
-        let fits = self.legs == legs || self.legs <= MOST_LEGS && self.bytes <= MOST_BYTES;
-        if fits && let Some(next) = next {
-            self.round.push(next);
+        self.legs == legs || self.legs <= MOST_LEGS && self.bytes <= MOST_BYTES
+    }
+}
+
+impl Load {
+    /// Returns false if it does not fit.
+    pub fn add(&mut self, escrow: &Escrow, number: u64) -> bool {
+        let count = self.round.len();
+        let next = escrow.add_open(number, &mut self.near, &mut self.round);
+        let fits = self.weight.add(next);
+        if !fits {
+            self.round.truncate(count);
         }
         fits
     }
@@ -97,11 +112,19 @@ impl Queue {
     /// Whether these tries fill messages by themselves, and would overtake no reserve in the queue.
     pub fn needs_no_company(&self, round: &Round) -> bool {
         let ledgers = || round.iter().fold(0, |bits, it| bits | ledger_bits(&it.attempt));
-        let overtakes =
-            |it: &InHand| it.attempt.end().is_none() && ledger_bits(&it.attempt) & self.gathering.queued != 0;
         round.len() >= TRIES_PER_LEDGER
             && round.len() >= TRIES_PER_LEDGER * ledgers().count_ones() as usize
-            && !round.iter().any(overtakes)
+            && !self.would_be_overtaken(round)
+    }
+
+    pub fn has_reserves(&self) -> bool {
+        self.gathering.queued != 0
+    }
+
+    pub fn would_be_overtaken(&self, round: &Round) -> bool {
+        let overtakes =
+            |it: &InHand| it.attempt.end().is_none() && ledger_bits(&it.attempt) & self.gathering.queued != 0;
+        self.has_reserves() && round.iter().any(overtakes)
     }
 
     pub fn push(&mut self, this: Ref<Escrow>, number: u64) {
@@ -133,23 +156,6 @@ impl Queue {
 }
 
 impl Escrow {
-    /// For a try that has company. It fails if a link that has taken no reserve lately would refuse one.
-    pub(super) fn check_cold_links(&mut self, attempt: &Try, links: &[Link]) -> Result<()> {
-        let (warm, span_ms) =
-            (self.queue.gathering.warm, (!attempt.has_when).then_some(attempt.terms.timeout_ms));
-        for (part, link) in attempt.terms.parts.iter().zip(links) {
-            let is_cold =
-                warm & ledger_bit(part.ledger.as_bytes()) == 0 || Moment::now() > link.probed + TRUST;
-            if link.is_remote && link.flow == Flow::Open && is_cold {
-                Self::probe(link, &part.ledger, span_ms).settled().transpose()?;
-                self.queue.gathering.warm |= ledger_bit(part.ledger.as_bytes());
-                self.links
-                    .keep(&part.ledger, &Link { probed: Moment::now(), ..self.links.get(&part.ledger) });
-            }
-        }
-        Ok(())
-    }
-
     /// A client that waits for each answer has no company.
     pub(super) fn note_votes(&mut self, round: &Round) {
         if round.last().is_some_and(|it| it.number == self.counts.admitted) && round.len() == 1 {
@@ -178,6 +184,7 @@ impl Escrow {
             }
         }
         let mut round = load.round;
+        declare_items(round.len() as _);
         if !round.is_sorted_by(|one, other| one.number < other.number) {
             round.sort_unstable_by_key(|it| it.number);
             round.dedup_by_key(|it| it.number);

@@ -49,9 +49,6 @@ pub(super) struct Link {
     /// The history in which it was connected, or last agreed with its ledger.
     pub met_in: u64,
     pub standing: Standing,
-    /// When a try that had company last found room on it. It follows the rest in its row.
-    #[serde(skip)]
-    pub probed: Moment,
 }
 
 impl Link {
@@ -66,7 +63,6 @@ impl Link {
             flow: Flow::Failing,
             met_in: incarnation(),
             standing,
-            probed: Moment(0),
         }
     }
 
@@ -78,6 +74,11 @@ impl Link {
     pub fn door(&self) -> Ref<Door> {
         granted(&self.address, wire::GRANT)
     }
+}
+
+/// Of a ledger's name. Two may share one.
+pub(super) fn hash_of(name: &[u8]) -> u32 {
+    name.iter().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add((*byte).into()))
 }
 
 pub(super) fn unavailable(ledger: &str) -> Error {
@@ -102,9 +103,7 @@ pub(super) struct Links {
 
 impl Links {
     pub fn find(&self, ledger: &str) -> Option<Link> {
-        let row = self.rows.get(ledger)?;
-        let (link, rest) = postcard::take_from_bytes(&row).expect("this vat packed it");
-        Some(if rest.is_empty() { link } else { Link { probed: unpack(rest), ..link } })
+        self.rows.get(ledger).map(|row| unpack(&row))
     }
 
     pub fn get(&self, ledger: &str) -> Link {
@@ -112,7 +111,7 @@ impl Links {
     }
 
     pub fn keep(&mut self, ledger: &str, link: &Link) {
-        self.rows.insert(ledger, &pack(&(link, link.probed)));
+        self.rows.insert(ledger, &pack(link));
     }
 
     pub fn owe(&mut self, ledger: &str, number: u64) {
@@ -233,6 +232,7 @@ impl Escrow {
         let mut load = Load::default();
         let taken: Vec<_> =
             self.links.owed_after(ledger, 0).take_while(|number| load.add(self, *number)).collect();
+        vatkeep_sdk::declare_items(load.round.len() as _);
         let flight = self.launch(this, load.round, Some(ledger));
         if self.links.get(ledger).flow == link.flow {
             taken.iter().for_each(|number| self.links.clear_owed(ledger, *number));

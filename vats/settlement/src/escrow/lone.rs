@@ -40,7 +40,10 @@ impl Escrow {
         let number = lone.number;
         let is_usual =
             is_agreed && self.recovery.is_current(lone.history) && self.recovery.may_decide(number);
-        let mut round = Vec::from_iter(is_usual.then(|| self.in_hand(number)).flatten());
+        let mut round = Vec::with_capacity(1);
+        if is_usual {
+            self.add_open(number, &mut Default::default(), &mut round);
+        }
         let Some(attempt) =
             round.first_mut().map(|it| &mut it.attempt).filter(|it| it.parts().iter().all(|it| it.is_sent))
         else {

@@ -5,7 +5,9 @@
 //!
 //! The root is divided into sections, each with its own maps. A method of [`Escrow`] is for what needs several.
 
+mod admit;
 mod attempt;
+mod batch;
 mod book;
 mod calls;
 mod connections;
@@ -18,6 +20,7 @@ mod forget;
 mod gather;
 mod known;
 mod links;
+mod listing;
 mod lone;
 mod migrate;
 mod names;
@@ -28,6 +31,7 @@ mod post;
 mod recovery;
 mod recruiting;
 mod release;
+mod replies;
 mod round;
 mod routes;
 mod row;
@@ -53,20 +57,21 @@ pub use files::{File, FileStatus, ItemOutcome, Payer, Payment, PaymentFile};
 use flight::Flight;
 use gather::Queue;
 use links::Links;
+use listing::Outcomes;
 use lone::Lone;
 pub use migrate::{Closer, Lookout};
 use migrate::{Earlier, LegId, Restores, Run};
 use open::OpenTries;
-use outcomes::Outcomes;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
 use payees::Payees;
 use recovery::{Act, BookIndex, Restoration};
 pub use recovery::{CONDITIONS_GRANT, EscrowAgent, EscrowAgentCalls};
+use replies::Clients;
 use routes::Splits;
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use tries::Tries;
-use vatkeep_sdk::{Eventual, prelude::*};
+use vatkeep_sdk::{Batch, Eventual, prelude::*};
 use witnesses::Witnessing;
 
 use crate::{
@@ -93,9 +98,9 @@ pub struct Escrow {
     #[section]
     #[serde(skip)]
     tries: Tries,
-    /// For each try whose client's call is not its flight.
-    #[map(name = "replies")]
-    replies: Map<u64, Resolver<Status>>,
+    #[section]
+    #[serde(skip)]
+    replies: Clients,
     #[section]
     #[serde(skip)]
     conditions: Conditions,
@@ -185,7 +190,7 @@ impl Escrow {
             witness: Ref::new(Witness {}),
             numbers: Map::new(),
             tries: Tries::default(),
-            replies: Map::new(),
+            replies: Clients::default(),
             conditions: Conditions::default(),
             files: Files::default(),
             home_tellers: Map::new(),
@@ -220,6 +225,11 @@ impl Escrow {
     /// A known ID is answered at once.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Eventual<Status>> {
         settle::settle(this, settlement, None).await
+    }
+
+    #[batch(settle)]
+    fn settle_many(&mut self, this: Ref<Self>, batch: Batch<(Settlement,), Status>) {
+        self.begin_many(this, &batch, true, |_, ()| true);
     }
 
     /// A lone settlement's call, while it waits for its ledgers.
@@ -457,10 +467,8 @@ impl Escrow {
 
     /// For the vat beside it. As `outcomes`, each with its `attempt`, and each leg at the ledger that has its account.
     pub fn tried_outcomes(&self, after: Option<Cursor>, limit: usize) -> Result<Page<Decided, Cursor>> {
-        let mut page = self.outcomes(after, Some(limit), None)?;
+        let mut page = self.list_tried(after.as_ref(), limit)?;
         for row in &mut page.rows {
-            row.attempt =
-                self.outcomes.rows.get(&row.number).map(|it| it.0).filter(|it| self.tries.contains(*it));
             self.name_keepers(row);
         }
         Ok(page)
@@ -727,6 +735,11 @@ impl Desk {
     /// As [`Escrow::settle`], but each leg must name one of the escrow's tellers.
     pub async fn settle(this: Ref<Self>, settlement: Settlement) -> Result<Eventual<Status>> {
         settle::settle(this.read(|desk| desk.escrow), settlement, Some(this)).await
+    }
+
+    #[batch(settle)]
+    fn settle_many(&self, batch: Batch<(Settlement,), Status, Ref<Self>>) {
+        self.escrow.update(|escrow| escrow.begin_for_desks(self.escrow, &batch));
     }
 
     pub fn status(&self, this: Ref<Self>, id: String) -> Result<Option<Status>> {

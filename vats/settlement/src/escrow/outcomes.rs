@@ -2,25 +2,12 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Escrow, Evidence, Label, Outcome, Status, book::Kept};
+use super::{Escrow, Evidence, Label, Outcome, Status, book::Kept, tries::Near};
 use crate::{
     Cause, Cursor, Page, SLICE_ROWS, Side,
-    feed::{self, Feed, Row, Stamp},
+    feed::{self, Stamp},
     party::Role,
 };
-
-/// A settlement's number, and when it was decided.
-pub(super) type Announcement = (u64, Stamp);
-
-impl Row for Announcement {
-    fn stamp(&self) -> Stamp {
-        self.1
-    }
-
-    fn only(stamp: Stamp) -> Self {
-        (0, stamp)
-    }
-}
 
 /// A page of outcomes ends once it has this many legs, so that it fits in a message.
 pub(super) const PAGE_LEGS: usize = 5000;
@@ -85,47 +72,43 @@ pub struct Filter {
     pub since: Option<Time>,
 }
 
-/// The outcomes in the order in which they were decided, and what pruning leaves of them.
-#[section]
-#[derive(Default)]
-#[serde(transparent)]
-pub(super) struct Outcomes {
-    pub feed: Feed,
-    #[map(name = "outcomes")]
-    pub rows: Map<u64, Announcement>,
-    /// The settlements whose outcome's row has been pruned, by when they were decided.
-    #[map(name = "exported")]
-    pub exported: Map<(Time, u64), ()>,
-    /// Whether a pruned settlement was committed, and whether applied, unless it was both.
-    pub unusual: Map<u64, (bool, bool)>,
-}
-
-impl Outcomes {
-    fn start(&self, after: Option<&Cursor>, filter: &Filter) -> Result<u64> {
-        let start = self.feed.start(&self.rows, after)?;
-        Ok(filter.since.map_or(start, |since| start.max(self.feed.before(&self.rows, since))))
-    }
-}
-
 impl Escrow {
     pub(super) fn list_outcomes(
         &self,
         after: Option<&Cursor>,
         limit: Option<usize>,
         filter: &Filter,
-        mut room: usize,
+        room: usize,
     ) -> Result<Page<Decided, Cursor>> {
-        let start = self.outcomes.start(after, filter)?;
-        let page = self.outcomes.feed.page(
-            &self.outcomes.rows,
+        self.page_of_outcomes(after, limit, filter, room, false)
+    }
+
+    /// Each has its `attempt`.
+    pub(super) fn list_tried(&self, after: Option<&Cursor>, limit: usize) -> Result<Page<Decided, Cursor>> {
+        self.page_of_outcomes(after, Some(limit), &Filter::default(), PAGE_LEGS, true)
+    }
+
+    fn page_of_outcomes(
+        &self,
+        after: Option<&Cursor>,
+        limit: Option<usize>,
+        filter: &Filter,
+        mut room: usize,
+        has_attempts: bool,
+    ) -> Result<Page<Decided, Cursor>> {
+        let (start, mut near) = (self.outcomes.start(after, filter)?, Near::default());
+        let page = self.outcomes.feed.page_of(
+            &self.outcomes,
+            self.outcomes.from(start + 1),
             start,
             limit.or(Some(SLICE_ROWS)),
             |number, (settlement, Stamp { 0: at, .. }), rows| {
                 if Some(at) < filter.since {
                     return true;
                 }
-                let Kept { status, submitted, mut legs, settled_by, reference, .. } =
-                    self.look_up(settlement).expect("a settlement outlasts its outcome's row");
+                let Kept { status, submitted, mut legs, settled_by, reference, is_try, .. } = self
+                    .look_up_near(settlement, &mut near)
+                    .expect("a settlement outlasts its outcome's row");
                 let leg_count = legs.len() as u32;
                 room = room.saturating_sub(legs.len());
                 let by_name = matches!(filter.ledger, Some(Label::Connected(_)));
@@ -149,7 +132,7 @@ impl Escrow {
                         legs,
                         leg_count,
                         unplaced,
-                        attempt: None,
+                        attempt: (has_attempts && is_try).then_some(settlement),
                         reference,
                         payer,
                     });
@@ -201,7 +184,7 @@ impl EscrowReader {
         feed::wait_for(escrow.update(news)?).await;
         if !escrow.read(Escrow::is_sure) {
             return feed::nothing_yet(
-                after.unwrap_or_else(|| escrow.read(|it| it.outcomes.feed.oldest(&it.outcomes.rows))),
+                after.unwrap_or_else(|| escrow.read(|it| it.outcomes.feed.oldest(&it.outcomes))),
             )
             .await;
         }

@@ -1,6 +1,9 @@
 //! Sending what tries owe their ledgers, in one message to each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use vatkeep_sdk::prelude::*;
 
@@ -77,7 +80,7 @@ impl Try {
 
 /// A message that is being put together.
 struct Batch {
-    link: Link,
+    link: Rc<Link>,
     /// Whether it is to leave now.
     is_due: bool,
     bytes: Vec<u8>,
@@ -107,7 +110,7 @@ impl Escrow {
         this: Ref<Self>,
         round: &mut Round,
         draining: Option<&str>,
-        links: Vec<Link>,
+        links: Vec<Rc<Link>>,
     ) -> (Vec<Sent>, Option<Error>) {
         round
             .iter_mut()
@@ -168,7 +171,7 @@ impl Escrow {
         }
     }
 
-    fn batches(&self, round: &Round, draining: Option<&str>, links: Vec<Link>) -> Vec<(String, Batch)> {
+    fn batches(&self, round: &Round, draining: Option<&str>, links: Vec<Rc<Link>>) -> Vec<(String, Batch)> {
         let mut links = links.into_iter();
         let (mut batches, mut places, mut secret) = (Vec::<(String, Batch)>::new(), BTreeMap::new(), None);
         for (place, InHand { number, attempt }) in round.iter().enumerate() {
@@ -177,7 +180,7 @@ impl Escrow {
                 let Some(owed) = attempt.owes(part) else { continue };
                 let mut open = || {
                     let ledger = attempt.ledger(part);
-                    let link = links.next().unwrap_or_else(|| self.links.get(ledger));
+                    let link = links.next().unwrap_or_else(|| Rc::new(self.links.get(ledger)));
                     let is_due =
                         link.flow == Flow::Open || link.flow == Flow::Draining && draining == Some(ledger);
                     let (bytes, expires) = (Vec::with_capacity(512), Some(Moment(0)));

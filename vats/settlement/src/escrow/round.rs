@@ -5,6 +5,8 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Courier, Escrow, Outcome, Status, Task,
     attempt::{Event, Head, Terms, Try},
+    replies::{Outbox, Reply},
+    tries::{Home, Near},
 };
 use crate::wire::End;
 
@@ -29,22 +31,29 @@ impl Escrow {
     pub(super) fn take_up(&self, mut numbers: Vec<u64>) -> Round {
         numbers.sort_unstable();
         numbers.dedup();
-        let mut round = Round::with_capacity(numbers.len());
-        for number in numbers {
-            if let Some(it) = self.in_hand(number) {
-                round.push(it);
-            }
-        }
+        let (mut round, mut near) = (Round::with_capacity(numbers.len()), Near::default());
+        numbers.into_iter().for_each(|number| _ = self.add_open(number, &mut near, &mut round));
         round
     }
 
     pub(super) fn in_hand(&self, number: u64) -> Option<InHand> {
-        let attempt = self.tries.get(number)?;
-        let attempt = if number > self.witnesses.last_of_0_6() { attempt } else { self.with_duties(attempt) };
-        if attempt.is_finished() {
-            return None;
+        let mut round = Round::with_capacity(1);
+        self.add_open(number, &mut Near::default(), &mut round);
+        round.pop()
+    }
+
+    /// Adds the try to the round, unless it has finished.
+    pub(super) fn add_open<'a>(&self, number: u64, near: &mut Near, round: &'a mut Round) -> Option<&'a Try> {
+        let last = round.len();
+        self.tries.read(number, near, round).then_some(())?;
+        if number <= self.witnesses.last_of_0_6() {
+            let attempt = self.with_duties(round.pop()?.attempt);
+            round.push(InHand { number, attempt });
         }
-        Some(InHand { number, attempt })
+        if round[last].attempt.is_finished() {
+            round.truncate(last);
+        }
+        round.get(last).map(|it| &it.attempt)
     }
 
     /// For terms that have been stored.
@@ -57,14 +66,20 @@ impl Escrow {
 
     /// For a try that has no row yet. Its round writes that.
     pub(super) fn enter(&mut self, number: u64, mut attempt: Try) -> InHand {
-        if attempt.is_inside() {
-            let has_mark = attempt.has_when;
-            self.require_witness(&mut attempt, has_mark);
-        }
         self.numbers.insert(&attempt.key(self.counts.salt), &number);
-        self.open.add(number);
+        self.open_claimed(number, &mut attempt);
         self.counts.admitted += u64::from(attempt.has_mark());
         InHand { number, attempt }
+    }
+
+    /// The same, once its ID leads to it.
+    pub(super) fn open_claimed(&mut self, number: u64, attempt: &mut Try) {
+        if attempt.is_inside() {
+            let has_mark = attempt.has_when;
+            self.require_witness(attempt, has_mark);
+        }
+        self.open.add(number);
+        attempt.home = Home::None;
     }
 
     pub(super) fn advance(&self, round: &mut Round) {
@@ -98,29 +113,30 @@ impl Escrow {
         let mut listed = Vec::new();
         for InHand { number, attempt } in round {
             let Some(outcome) = attempt.proven_outcome() else { continue };
-            if self.outcomes.feed.is_another_second() {
-                self.retention.read_clocks(&mut self.clocks);
-            }
             let has_paid = attempt.end() == Some(End::Committed);
             if !has_paid && self.has_twin(*number, attempt, outcome.into()) {
+                self.retention.read_clocks(&mut self.clocks);
                 self.outcomes.exported.insert(&(now(), *number), &());
             } else if has_paid || self.claim_outcome(*number, attempt, &listed) {
-                listed.extend((!has_paid).then_some(*number));
-                self.outcomes.feed.append(&mut self.outcomes.rows, |at| (*number, at));
+                listed.push(*number);
             } else {
                 attempt.apply(Event::Superseded);
                 continue;
             }
             attempt.apply(Event::Listed);
         }
+        if !listed.is_empty() && self.outcomes.feed.is_another_second() {
+            self.retention.read_clocks(&mut self.clocks);
+        }
+        self.outcomes.append(&listed);
     }
 
     pub(super) fn put_down(&mut self, round: &mut Round) {
         self.announce(round);
         self.recovery.note_change();
         self.begin_release(round);
-        let mut finished = Vec::new();
-        for InHand { number, attempt } in round {
+        let (mut finished, mut outbox) = (Vec::new(), Outbox::default());
+        for InHand { number, attempt } in &mut *round {
             let has_outcome = attempt.outcome() != Outcome::Pending;
             if let Some(answer) = (attempt.has_reply || !has_outcome).then(|| attempt.answer()).flatten() {
                 attempt.apply(Event::Answered { is_refusal: answer.is_err() });
@@ -128,37 +144,29 @@ impl Escrow {
                 if attempt.is_refused && self.numbers.get(&key()) == Some(*number) {
                     self.numbers.remove(&key());
                 }
-                if let Some(reply) =
-                    std::mem::take(&mut attempt.has_reply).then(|| self.replies.remove(number)).flatten()
-                {
-                    answer.map_or_else(|error| reply.reject(error), |status| reply.fulfil(status));
-                }
+                self.replies.give(&mut outbox, *number, attempt, Reply::Now(answer));
             }
             if attempt.has_reply && attempt.makes_way() {
-                self.try_firmly(*number, attempt);
-                attempt.has_reply = false;
+                let answer = self.try_firmly(*number, attempt);
+                self.replies.give(&mut outbox, *number, attempt, Reply::As(answer));
                 attempt.apply(Event::Answered { is_refusal: true });
             }
             if attempt.needs_search() {
                 self.queue.push(self.this(), *number);
             }
-            let is_finished = attempt.is_finished();
-            if is_finished {
+            if attempt.is_finished() {
                 finished.push(*number);
                 self.recovery.note_finished(*number);
             }
-            if is_finished && !has_outcome {
-                self.tries.remove(*number);
-            } else {
-                self.tries.keep(*number, attempt);
-            }
         }
+        self.replies.send(&mut outbox);
+        self.tries.keep_all(round, |attempt| attempt.outcome() == Outcome::Pending && attempt.is_finished());
         self.open.remove(&finished);
     }
 
-    /// Begins the try that takes a deferred one's place, with its ID, its client and its condition.
+    /// Begins the try that takes a deferred one's place, with its ID and its condition. Returns the promise of its answer.
     #[cold]
-    fn try_firmly(&mut self, first: u64, deferred: &Try) {
+    fn try_firmly(&mut self, first: u64, deferred: &Try) -> Promise<Status> {
         let Head { due, is_item, is_early, may_wait, .. } = *deferred.life;
         let usual = deferred.terms.head(deferred.begun());
         let head = Head { due, is_item, is_early, may_wait, is_firm: true, ..usual };
@@ -167,8 +175,7 @@ impl Escrow {
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
         let mut round = vec![self.enter(number, Try { when, note, ..fresh })];
-        let answer = self.promise_answer(number, &mut round[0].attempt);
-        self.replies.remove(&first).inspect(|reply| _ = reply.follow(answer));
+        let answer = self.replies.promise(number, &mut round[0].attempt);
         self.gather(this, &round);
         self.put_down(&mut round);
         match self.conditions.of(first) {
@@ -179,13 +186,6 @@ impl Escrow {
             Some(when) => Courier::spawn(this, Task::Watch(number, answer, when, deferred.id.to_string())),
             None => self.lose_when(number),
         }
-    }
-
-    /// The promise of a try's answer. It has no deadline, which would count as a way out of any cycle through a `when`.
-    pub(super) fn promise_answer(&mut self, number: u64, attempt: &mut Try) -> Promise<Status> {
-        let (answer, reply) = Promise::open_until(Time::NEVER);
-        self.replies.insert(&number, &reply);
-        attempt.has_reply = true;
         answer
     }
 }

@@ -1,15 +1,19 @@
 //! Sorting a settlement's legs into a part for each ledger. A ledger may be *split*: some ranges of its accounts are then
 //! kept by other ledgers, which clients and statements know by its name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use vatkeep_sdk::prelude::*;
 
 use super::{
     Decided, Escrow, Label,
-    attempt::Part,
+    attempt::{Part, Try},
     book::Found,
-    links::{Link, unavailable},
+    links::{Flow, Link, hash_of, unavailable},
+    tellers::{Scope, Teller},
 };
 use crate::{
     Side,
@@ -27,31 +31,45 @@ const MOST_RANGES: usize = 64;
 /// From each of these accounts on, the ledger that keeps it.
 pub(super) type Split = Vec<(u64, String)>;
 
-/// Links that earlier tries of the same crank have read, and found ready.
-pub(super) type KnownLinks = Vec<(String, Link)>;
+/// What a crank has read for its earlier legs, while it changes no teller and no link. It keeps the first so many of each.
+#[derive(Default)]
+pub(super) struct Atlas {
+    pub tellers: Vec<(Ref<Teller>, Scope)>,
+    /// Each is ready, and comes after the hash of its name.
+    links: Vec<(u32, String, Rc<Link>)>,
+    /// Links that are not too far behind for this timeout, or any longer one.
+    timely: Vec<(Rc<Link>, u64)>,
+}
+
+impl Atlas {
+    /// For a try whose reserves leave with others', too late to refuse its client.
+    pub fn check_links(&mut self, attempt: &Try, links: &[Rc<Link>]) -> Result<()> {
+        let span_ms = attempt.terms.timeout_ms;
+        for link in links.iter().filter(|link| link.is_remote && link.flow == Flow::Open && !attempt.has_when)
+        {
+            if !self.timely.iter().any(|(known, least_ms)| Rc::ptr_eq(known, link) && *least_ms <= span_ms) {
+                link.door().with_expiry(Duration::from_millis(span_ms)).check()?;
+                if self.timely.len() < MOST_KNOWN {
+                    self.timely.push((link.clone(), span_ms));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(super) const MOST_KNOWN: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Routes {
-    known: KnownLinks,
     parts: Vec<Part>,
-    links: Vec<Link>,
+    links: Vec<Rc<Link>>,
     places: BTreeMap<String, usize>,
     /// The first part in each currency, and the sum of that currency's legs.
     sums: Vec<(usize, i128)>,
 }
 
 impl Routes {
-    pub fn knowing(known: KnownLinks) -> Self {
-        Self { known, ..Self::default() }
-    }
-
-    pub fn into_parts_noting(mut self, known: &mut KnownLinks) -> Result<Vec<Part>> {
-        *known = std::mem::take(&mut self.known);
-        let (parts, links) = self.into_parts()?;
-        known.extend(parts.iter().map(|part| part.ledger.clone()).zip(links));
-        Ok(parts)
-    }
-
     fn find(&self, ledger: &str) -> Option<usize> {
         self.parts
             .iter()
@@ -60,7 +78,7 @@ impl Routes {
             .or_else(|| self.places.get(ledger).copied())
     }
 
-    fn open(&mut self, ledger: String, named: Option<String>, link: Link) -> usize {
+    fn open(&mut self, ledger: String, named: Option<String>, link: Rc<Link>) -> usize {
         let place = self.parts.len();
         let known = self.sums.iter().position(|(first, _)| self.links[*first].currency == link.currency);
         let currency = known.unwrap_or_else(|| {
@@ -84,10 +102,10 @@ impl Routes {
 
     /// Each part's ledger, and the link to it.
     pub fn links(&self) -> impl Iterator<Item = (&str, &Link)> {
-        self.parts.iter().map(|part| part.ledger.as_str()).zip(&self.links)
+        self.parts.iter().map(|part| part.ledger.as_str()).zip(self.links.iter().map(|link| &**link))
     }
 
-    pub fn into_parts(mut self) -> Result<(Vec<Part>, Vec<Link>)> {
+    pub fn into_parts(mut self) -> Result<(Vec<Part>, Vec<Rc<Link>>)> {
         ensure!(
             self.sums.iter().all(|(_, sum)| *sum == 0),
             "the legs' amounts must add up to zero in each currency"
@@ -176,11 +194,26 @@ impl Escrow {
         }
     }
 
+    fn ready_link(&mut self, this: Ref<Self>, atlas: &mut Atlas, ledger: &str) -> Result<Rc<Link>> {
+        let hash = hash_of(ledger.as_bytes());
+        if let Some((.., link)) = atlas.links.iter().find(|(its, name, _)| *its == hash && name == ledger) {
+            return Ok(link.clone());
+        }
+        let link = Rc::new(self.connected_link(this, ledger)?);
+        if !self.is_ready(&link) || !self.recovery.is_open_in(link.met_in) {
+            return Err(unavailable(ledger));
+        }
+        if atlas.links.len() < MOST_KNOWN {
+            atlas.links.push((hash, ledger.to_owned(), link.clone()));
+        }
+        Ok(link)
+    }
+
     /// Adds a leg at the ledger that its client has named, and returns its part.
     pub(super) fn route(
         &mut self,
         this: Ref<Self>,
-        routes: &mut Routes,
+        (atlas, routes): (&mut Atlas, &mut Routes),
         mut ledger: String,
         leg: Move,
         currency: Option<&str>,
@@ -198,13 +231,7 @@ impl Escrow {
                 part
             }
             None => {
-                let link = match routes.known.iter().position(|(name, _)| *name == ledger) {
-                    Some(place) => routes.known.swap_remove(place).1,
-                    None => self.connected_link(this, &ledger)?,
-                };
-                if !self.is_ready(&link) || !self.recovery.is_open_in(link.met_in) {
-                    return Err(unavailable(&ledger));
-                }
+                let link = self.ready_link(this, atlas, &ledger)?;
                 routes.open(ledger, named, link)
             }
         };

@@ -1,26 +1,34 @@
-//! A try's row. Every settlement reads it twice and writes it three times, so what those cranks need is laid out by hand,
-//! and can be had without unpacking the terms.
+//! A try as it is stored: in a row of its own, or in an entry of each of its [batch's rows](super::batch). Every settlement is read twice
+//! and written three times, so what those cranks need is laid out by hand, and can be had without unpacking the terms.
 //!
 //! ```text
-//! row         flags, end and outcome, ID, terms, count of legs, count of parts, [unfinished], [witnessed], [rare], [applied]
-//! unfinished  begun, due, (stage and duties, ledger, memo) for each part, note, sealed terms
-//! rare        when, reason, bar and timeline, packed, if it has any
+//! row          flags, state, ID, terms, count of legs, count of parts, [unfinished], [witnessed], [rare, [applied, [seat]]]
+//! unfinished   begun, due, (stage and duties, ledger, memo) for each part, note, sealed terms
+//! rare         when, reason, bar and timeline, packed, if it has any
+//!
+//! terms entry  ID, terms, count of legs, timeout, count of parts, and where the terms have each part's ledger
+//! ends entry   flags, state, seat, [stage and duties of each part], applied, [witnessed], [rare]
 //! ```
 //!
 //! Counts are LEB128, and bytes and text begin with their length.
 
-use std::ops::Range;
+use std::{ops::Range, rc::Rc};
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement_core::escrow::{Abort, Attempt, Outcome, Part, Stage, State};
+use vatkeep_settlement_core::escrow::{Abort, Attempt, Bar, Outcome, Part, Stage, State, Witnessed};
 
-use super::attempt::{Head, Parcel, Try};
+use super::{
+    attempt::{Head, Parcel, Try},
+    evidence::Delay,
+    replies::Seat,
+    tries::Home,
+};
 use crate::{
     Cause,
     cause::Reason,
     id::Id,
-    packing::{Fixed, append, pack, unpack},
-    wire::End,
+    packing::{Fixed, Reader, append, pack, put_bytes, put_count, put_number, unpack},
+    wire::{End, Owner},
 };
 
 /// A value is stored as its place in one of these.
@@ -30,114 +38,129 @@ const OUTCOMES: [Outcome; 3] = [Outcome::Pending, Outcome::Committed, Outcome::R
 
 const _: () = assert!(End::Dropped as usize == 2 && Outcome::Refunded as usize == 2);
 
+// Of the flags.
+const HAS_REPLY: u8 = 1;
+const REFUSED: u8 = 2;
+const FIRM: u8 = 4;
+const EARLY: u8 = 8;
+const WHEN: u8 = 16;
+const MAY_WAIT: u8 = 32;
+const PER_PAYER: u8 = 64;
+const WITNESSED: u8 = 128;
+
+// Of the state, after its end and its outcome.
 const FINISHED: u8 = 16;
 const UUID: u8 = 32;
 const DUE: u8 = 64;
 const ITEM: u8 = 128;
 
-fn put_count(row: &mut Vec<u8>, mut count: usize) {
-    while count >= 0x80 {
-        row.push(count as u8 | 0x80);
-        count >>= 7;
-    }
-    row.push(count as u8);
+const DONE: u8 = Stage::Done as u8;
+
+type Rare = (Option<u64>, Option<Box<Reason>>, Option<Bar<Box<Reason>, Box<Owner>>>, Vec<Delay>);
+
+/// When a batch's tries began, by both clocks. Their entries have their times from these.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub begun: u64,
+    pub submitted: Time,
 }
 
-#[inline(never)]
-fn put_bytes(row: &mut Vec<u8>, bytes: &[u8]) {
-    put_count(row, bytes.len());
-    if !bytes.is_empty() {
-        row.extend_from_slice(bytes);
+pub(super) fn is_unfinished(ends_entry: &[u8]) -> bool {
+    ends_entry.get(1).is_some_and(|state| state & FINISHED == 0)
+}
+
+#[inline(always)]
+fn id_of(state: u8, bytes: &[u8]) -> Id {
+    match bytes.try_into() {
+        Ok(uuid) if state & UUID != 0 => Id::Uuid(uuid),
+        _ => Id::Text(str::from_utf8(bytes).expect("it was text").to_owned()),
     }
 }
 
-struct Reader<'a> {
-    row: &'a [u8],
-    at: usize,
+#[cold]
+fn aborting(end: End, outcome: Outcome, rare: &mut Rare) -> State<Box<Reason>, Box<Owner>> {
+    let reason = rare.1.take().unwrap_or_else(|| Reason::new(Cause::UnderWay, "it was dropped").into());
+    State::Aborting(Abort { is_refund: end == End::Refunded, reason, bar: rare.2.take(), outcome })
 }
 
-impl<'a> Reader<'a> {
-    #[inline(always)]
-    fn array<const N: usize>(&mut self) -> [u8; N] {
-        self.at += N;
-        *self.row[..self.at].last_chunk().expect("it has just been passed")
-    }
-
-    fn count(&mut self) -> usize {
-        match self.array() {
-            [last @ ..0x80] => last.into(),
-            [low] => usize::from(low & 0x7f) | self.count() << 7,
-        }
-    }
-
-    fn range(&mut self) -> Range<usize> {
-        let length = self.count();
-        self.at += length;
-        self.at - length..self.at
-    }
-
-    fn bytes(&mut self) -> Bytes {
-        self.row[self.range()].to_vec().into()
-    }
-
-    fn moment(&mut self) -> u64 {
-        u64::from_le_bytes(self.array())
-    }
-
-    fn rest(self) -> &'a [u8] {
-        &self.row[self.at..]
+#[inline(always)]
+fn head_of(
+    [flags, state]: [u8; 2],
+    (begun, due): (u64, Option<u64>),
+    witnessed: Option<Witnessed<String>>,
+    rare: &mut Rare,
+) -> Head {
+    let outcome = OUTCOMES[usize::from(state >> 2 & 3)];
+    Head {
+        state: match ENDS[usize::from(state & 3)] {
+            None => State::Preparing,
+            Some(End::Committed) => State::Committing { is_proven: outcome == Outcome::Committed },
+            Some(end) => aborting(end, outcome, rare),
+        },
+        begun,
+        due,
+        has_when: flags & WHEN != 0,
+        is_early: flags & EARLY != 0,
+        is_firm: flags & FIRM != 0,
+        is_item: state & ITEM != 0,
+        may_wait: flags & MAY_WAIT != 0,
+        is_refused: flags & REFUSED != 0,
+        witnessed,
     }
 }
 
 impl Try {
-    /// What it was read from, if anything.
-    fn row(&self) -> &[u8] {
-        self.terms.row()
-    }
-
-    /// As it was read.
-    pub fn stored_bytes(&self) -> usize {
-        self.row().len()
-    }
-
     /// The name of the link to a part's ledger.
     pub fn ledger(&self, part: usize) -> &str {
         str::from_utf8(self.ledger_bytes(part)).expect("it was text")
     }
 
     pub fn ledger_bytes(&self, part: usize) -> &[u8] {
-        match &self.row()[self.parcels[part].name.clone()] {
+        match &self.terms.source()[self.parcels[part].name.clone()] {
             [] => self.terms.parts[part].ledger.as_bytes(),
             name => name,
         }
     }
 
-    /// Whether it has an end that its row lacked.
+    /// Whether it has an end that it lacked as it was read.
     pub fn has_just_ended(&self) -> bool {
-        self.end().is_some() && self.row().get(1).is_some_and(|state| state & 3 == 0)
+        self.end().is_some() && self.was_undecided
     }
 
-    pub fn to_row(&self) -> Bytes {
-        let flags = [
-            self.has_reply,
-            self.is_refused,
-            self.is_firm,
-            self.is_early,
-            self.has_when,
-            self.may_wait,
-            self.id_per_payer,
-            self.witnessed.is_some(),
-        ];
-        let flags = flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag));
-        let (is_finished, bit) = (self.is_finished(), |flag: bool, bit: u8| if flag { bit } else { 0 });
+    #[inline(always)]
+    fn flags_and_state(&self, is_finished: bool) -> [u8; 2] {
+        let bit = |flag: bool, bit: u8| if flag { bit } else { 0 };
+        let flags = bit(self.has_reply, HAS_REPLY)
+            | bit(self.is_refused, REFUSED)
+            | bit(self.is_firm, FIRM)
+            | bit(self.is_early, EARLY)
+            | bit(self.has_when, WHEN)
+            | bit(self.may_wait, MAY_WAIT)
+            | bit(self.id_per_payer, PER_PAYER)
+            | bit(self.witnessed.is_some(), WITNESSED);
         let state = self.end().map_or(0, |end| end as u8 + 1)
             | (self.life.outcome() as u8) << 2
             | bit(is_finished, FINISHED)
             | bit(matches!(self.id, Id::Uuid(_)), UUID)
             | bit(self.due.is_some(), DUE)
             | bit(self.is_item, ITEM);
-        let mut row = Vec::with_capacity(1024);
-        row.extend_from_slice(&[flags, state]);
+        [flags, state]
+    }
+
+    /// `has_more` follows it.
+    #[inline(always)]
+    fn put_rare(&self, row: &mut Vec<u8>, has_more: bool) {
+        if let Some(witnessed) = &self.witnessed {
+            put_bytes(row, &pack(witnessed));
+        }
+        if has_more || self.when.is_some() || self.reason().is_some() || !self.timeline.is_empty() {
+            append(row, &(self.when, self.reason(), self.bar(), &self.timeline));
+        }
+    }
+
+    pub fn to_row(&self) -> Bytes {
+        let (is_finished, mut row) = (self.is_finished(), Vec::with_capacity(1024));
+        row.extend_from_slice(&self.flags_and_state(is_finished));
         put_bytes(&mut row, self.id.as_bytes());
         put_bytes(&mut row, self.terms.packed());
         put_count(&mut row, self.leg_count as usize);
@@ -153,71 +176,147 @@ impl Try {
             put_bytes(&mut row, &self.note);
             put_bytes(&mut row, &self.sealed);
         }
-        if let Some(witnessed) = &self.witnessed {
-            put_bytes(&mut row, &pack(witnessed));
-        }
-        let (reason, bar) = (self.reason(), self.bar());
-        if self.when.is_some() || reason.is_some() || !self.timeline.is_empty() || !self.applied.is_empty() {
-            append(&mut row, &(self.when, reason, bar, &self.timeline, &self.applied));
+        let has_more = !self.applied.is_empty() || self.seat.is_some();
+        self.put_rare(&mut row, has_more);
+        if has_more {
+            append(&mut row, &self.applied);
+            self.seat.inspect(|seat| seat.put(&mut row));
         }
         row.into()
     }
 
+    #[inline(always)]
     pub fn from_row(row: Bytes) -> Self {
-        let mut from = Reader { row: &row, at: 0 };
-        let [flags, state] = from.array();
-        let [has_reply, is_refused, is_firm, is_early, has_when, may_wait, id_per_payer, is_witnessed] =
-            std::array::from_fn(|nth| flags >> nth & 1 == 1);
-        let id = &row[from.range()];
-        let id = match id.try_into() {
-            Ok(uuid) if state & UUID != 0 => Id::Uuid(uuid),
-            _ => Id::Text(str::from_utf8(id).expect("it was text").to_owned()),
-        };
+        let mut from = Reader::new(&row, 0..row.len());
+        let both @ [flags, state] = from.array();
+        let id = id_of(state, &row[from.range()]);
         let (terms, leg_count, count) = (from.range(), from.count() as u32, from.count());
-        let (mut begun, mut due, mut note, mut sealed) = Default::default();
+        let (mut times, mut note, mut sealed) = Default::default();
         let (mut parts, mut parcels) = (Vec::with_capacity(count), Vec::with_capacity(count));
         if state & FINISHED != 0 {
-            parts.resize(count, Part { stage: Stage::Done, ..Part::default() });
+            parts.resize(count, Part::from_byte(DONE));
             parcels.resize(count, Parcel::default());
         } else {
-            (begun, due) = (from.moment(), Some(from.moment()).filter(|_| state & DUE != 0));
+            times = (from.word(), Some(from.word()).filter(|_| state & DUE != 0));
             for _ in 0..count {
-                let [byte] = from.array();
-                parts.push(Part::from_byte(byte));
+                parts.push(Part::from_byte(from.byte()));
                 parcels.push(Parcel { name: from.range(), memo: from.bytes() });
             }
             (note, sealed) = (from.bytes(), from.bytes());
         }
-        let witnessed = is_witnessed.then(|| unpack(&row[from.range()]));
-        let ((when, reason, bar, timeline), rest) = match from.rest() {
-            [] => Default::default(),
-            rare => postcard::take_from_bytes(rare).expect("this vat packed it"),
-        };
-        let applied = if rest.is_empty() { Vec::new() } else { unpack(rest) };
-        let (is_item, outcome) = (state & ITEM != 0, OUTCOMES[usize::from(state >> 2 & 3)]);
-        let state = match ENDS[usize::from(state & 3)] {
-            None => State::Preparing,
-            Some(End::Committed) => State::Committing { is_proven: outcome == Outcome::Committed },
-            Some(end) => {
-                let reason =
-                    Option::unwrap_or_else(reason, || Reason::new(Cause::UnderWay, "it was dropped").into());
-                State::Aborting(Abort { is_refund: end == End::Refunded, reason, bar, outcome })
-            }
-        };
-        let head =
-            Head { state, begun, due, has_when, is_early, is_firm, is_item, may_wait, is_refused, witnessed };
+        let witnessed = (flags & WITNESSED != 0).then(|| unpack(&row[from.range()]));
+        let (mut rare, applied) = (from.packed_or_default(), from.packed_or_default());
+        let seat = (!from.is_at_end()).then(|| Seat::read(&mut from));
+        let (head, stored_bytes) = (head_of(both, times, witnessed, &mut rare), row.len());
         Self {
             id,
-            life: Attempt::resume(Fixed::within(row, terms), head, parts),
+            life: Attempt::resume(Fixed::within(Rc::new(row), terms), head, parts),
             leg_count,
-            id_per_payer,
+            id_per_payer: flags & PER_PAYER != 0,
             parcels,
             note,
             sealed,
-            timeline,
+            timeline: rare.3,
             applied,
-            when,
-            has_reply,
+            when: rare.0,
+            has_reply: flags & HAS_REPLY != 0,
+            seat,
+            home: Home::Apart,
+            stored_bytes,
+            was_undecided: state & 3 == 0,
+        }
+    }
+
+    /// Whether its entries would have all of it. They lack what waits to be sent.
+    pub fn fits_entries(&self, origin: Origin) -> bool {
+        !self.has_when
+            && self.begun == origin.begun
+            && self.sealed.is_empty()
+            && self.parcels.iter().all(|it| it.memo.is_empty())
+    }
+
+    /// Only for a try that has just begun.
+    pub fn put_terms_entry(&self, row: &mut Vec<u8>) {
+        put_bytes(row, self.id.as_bytes());
+        put_bytes(row, self.terms.packed());
+        put_count(row, self.leg_count as usize);
+        put_number(row, self.due.unwrap_or_default().wrapping_sub(self.begun));
+        put_count(row, self.parcels.len());
+        for Parcel { name, .. } in &self.parcels {
+            put_count(row, name.start);
+            put_count(row, name.len());
+        }
+    }
+
+    pub fn put_ends_entry(&self, row: &mut Vec<u8>, origin: Origin) {
+        let is_finished = self.is_finished();
+        row.extend_from_slice(&self.flags_and_state(is_finished));
+        if self.has_reply {
+            row.push(self.seat.is_some().into());
+            self.seat.inspect(|seat| seat.put(row));
+        }
+        if !is_finished {
+            self.parts().iter().for_each(|it| row.push(it.to_byte()));
+        }
+        put_count(row, self.applied.len());
+        for at in &self.applied {
+            // Zero stays short, and so does a time from a clock that is behind.
+            let ms = at.0.wrapping_sub(origin.submitted.0) as i64;
+            row.push((at.0 != 0).into());
+            if at.0 != 0 {
+                put_number(row, (ms << 1 ^ ms >> 63) as u64);
+            }
+        }
+        self.put_rare(row, false);
+    }
+
+    #[inline(always)]
+    pub fn from_entries(
+        (row, entry): (&Rc<Bytes>, Range<usize>),
+        ends: &[u8],
+        note: &[u8],
+        (first, origin): (u64, Origin),
+    ) -> Self {
+        let stored_bytes = entry.len() + ends.len() + note.len();
+        let (mut fixed, mut from) = (Reader::new(row, entry), Reader::new(ends, 0..ends.len()));
+        let both @ [flags, state] = from.array();
+        let id = id_of(state, &row[fixed.range()]);
+        let (terms, leg_count) = (fixed.range(), fixed.count() as u32);
+        let due = Some(origin.begun.wrapping_add(fixed.number())).filter(|_| state & DUE != 0);
+        let seat = (flags & HAS_REPLY != 0 && from.byte() != 0).then(|| Seat::read(&mut from));
+        let count = fixed.count();
+        let (mut parts, mut parcels) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        for _ in 0..count {
+            parts.push(Part::from_byte(if state & FINISHED != 0 { DONE } else { from.byte() }));
+            let start = terms.start + fixed.count();
+            parcels.push(Parcel { name: start..start + fixed.count(), memo: Bytes::new() });
+        }
+        let applied = Vec::from_iter((0..from.count()).map(|_| match from.byte() {
+            0 => Time(0),
+            _ => {
+                let ms = from.number();
+                Time(origin.submitted.0.wrapping_add(ms >> 1 ^ (ms & 1).wrapping_neg()))
+            }
+        }));
+        let witnessed = (flags & WITNESSED != 0).then(|| unpack(&ends[from.range()]));
+        let mut rare = from.packed_or_default();
+        let head = head_of(both, (origin.begun, due), witnessed, &mut rare);
+        Self {
+            id,
+            life: Attempt::resume(Fixed::within(row.clone(), terms), head, parts),
+            leg_count,
+            id_per_payer: flags & PER_PAYER != 0,
+            parcels,
+            note: if note.is_empty() { Bytes::new() } else { note.to_vec().into() },
+            sealed: Bytes::new(),
+            timeline: rare.3,
+            applied,
+            when: rare.0,
+            has_reply: flags & HAS_REPLY != 0,
+            seat,
+            home: Home::Batch(first),
+            stored_bytes,
+            was_undecided: state & 3 == 0,
         }
     }
 }

@@ -132,7 +132,7 @@ mod tests {
             id_per_payer: false,
         };
         let (secret, other, id) = (Secret([1; 48]), Secret([2; 48]), Id::of("x"));
-        let sealed = secret.seal(7, &id, &Fixed::new(terms.clone()));
+        let sealed = secret.seal(7, &id, &Fixed::new(terms.clone(), pack(&terms)));
         assert!(!sealed.windows(6).any(|text| text == b"secret"));
         assert_eq!(secret.unseal(7, &id, &sealed), Some(terms));
         assert_eq!(secret.unseal(8, &id, &sealed), None);

@@ -1,5 +1,7 @@
 //! A client's call: taking its settlement, and getting the answer to it.
 
+use std::rc::Rc;
+
 use vatkeep_sdk::{Eventual, prelude::*};
 
 use super::{
@@ -9,7 +11,7 @@ use super::{
     known::Known,
     links::{Flow, Link},
     lone::Lone,
-    routes::Routes,
+    routes::{Atlas, Routes},
     tellers::UNCONFIRMED,
     when::fingerprint,
 };
@@ -103,13 +105,8 @@ impl Escrow {
                 .recognise(this, settlement, found, is_operator)
                 .map(|known| Next::Known(known.into()));
         }
-        settlement.check()?;
-        // An ID that is its payer's own is judged by that ledger, which may know that it is unused.
-        if payer.is_none() {
-            self.retention.check(&id)?;
-        }
-        let (attempt, links) = self.draft(this, id, settlement, is_operator)?;
-        self.witnesses.check(&attempt)?;
+        let mut atlas = Atlas::default();
+        let (attempt, links) = self.draft(this, &mut atlas, id, settlement, is_operator)?;
         let has_company = self.queue.has_company(&attempt);
         self.counts.admitted += 1;
         let number = self.counts.admitted;
@@ -117,7 +114,7 @@ impl Escrow {
         let aloft = if has_company {
             // The crank that sends many is the one that others wait behind.
             let attempt = &mut round[0].attempt;
-            self.check_cold_links(attempt, &links)?;
+            atlas.check_links(attempt, &links)?;
             attempt.sealed = self.secret().seal(number, &attempt.id, &attempt.terms);
             self.gather(this, &round);
             Aloft::default()
@@ -132,13 +129,21 @@ impl Escrow {
         Ok(if has_when { Next::Watch(number, next.into_promise()) } else { next })
     }
 
-    fn draft(
+    /// For a settlement whose ID is new.
+    #[inline(always)]
+    pub(super) fn draft(
         &mut self,
         this: Ref<Self>,
+        atlas: &mut Atlas,
         id: Id,
         settlement: &Settlement,
         is_operator: bool,
-    ) -> Result<(Try, Vec<Link>)> {
+    ) -> Result<(Try, Vec<Rc<Link>>)> {
+        settlement.check()?;
+        // An ID that is its payer's own is judged by that ledger, which may know that it is unused.
+        if !settlement.id_per_payer {
+            self.retention.check(&id)?;
+        }
         let Settlement { legs, timeout_ms, when, note, wait_until, reference, .. } = settlement;
         let (timeout_ms, has_when) = (timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS), when.is_some());
         let (mut routes, mut memos) = (Routes::default(), Vec::new());
@@ -146,8 +151,8 @@ impl Escrow {
             let (it, currency) =
                 (Move { leg: place, account: leg.account, amount: leg.amount }, leg.currency.as_deref());
             let part = self
-                .ledger_of(this, leg, is_operator)
-                .and_then(|ledger| self.route(this, &mut routes, ledger, it, currency));
+                .ledger_in(this, atlas, leg, is_operator)
+                .and_then(|ledger| self.route(this, (atlas, &mut routes), ledger, it, currency));
             let part = part.map_err(|error| match error.data::<Refusal>() {
                 Some(refusal) => refusal.code.refusal(format!("leg {place}: {error}")),
                 None => format!("leg {place}: {error}").into(),
@@ -181,6 +186,7 @@ impl Escrow {
         attempt.note =
             note.clone().filter(|_| locked_deal_name(&settlement.id).is_none()).unwrap_or_default();
         attempt.when = when.map(fingerprint);
+        self.witnesses.check(&attempt)?;
         Ok((attempt, links))
     }
 }

@@ -5,7 +5,10 @@
 
 use vatkeep_sdk::{Object, granted, prelude::*};
 
-use super::{Desk, Escrow, EscrowReader, Leg, Outcome};
+use super::{
+    Desk, Escrow, EscrowReader, Leg, Outcome,
+    routes::{Atlas, MOST_KNOWN},
+};
 use crate::{
     Accounts, Cause, PATIENCE, Side,
     id::Id,
@@ -29,18 +32,13 @@ pub struct Teller {
 }
 
 #[methods]
-impl Teller {
-    /// Returns its ledger's name.
-    fn admit(&self, escrow: Ref<Escrow>, leg: &Leg) -> Result<String> {
-        ensure!(self.escrow == escrow, "{NO_TELLER}");
-        let in_scope = leg.amount >= 0 || self.debit.as_ref().is_none_or(|it| it.contains(leg.account));
-        if !in_scope {
-            return Err(
-                Cause::NotAllowed.refusal(format!("this teller may not debit account {}", leg.account))
-            );
-        }
-        Ok(self.ledger.clone())
-    }
+impl Teller {}
+
+/// What a leg's `ledger` allows.
+pub(super) struct Scope {
+    ledger: String,
+    debit: Option<Accounts>,
+    is_teller: bool,
 }
 
 impl Escrow {
@@ -160,25 +158,57 @@ impl Escrow {
     }
 
     /// The escrow's operator may name a ledger by the reference that was connected, in place of a teller.
-    pub(super) fn ledger_of(&self, this: Ref<Self>, leg: &Leg, is_operator: bool) -> Result<String> {
-        if self.is_live(leg.ledger) {
-            let ledger = leg.ledger.read(|teller| teller.admit(this, leg))?;
-            if leg.amount < 0
-                && let Some(keeper) = self.splits.keeper_of(&ledger, leg.account)
-                && self.home_tellers.contains(&leg.ledger.fingerprint())
-            {
-                let why = format!(
-                    "account {} was split off to `{keeper}`, and only a bank there can debit it",
-                    leg.account
-                );
-                return Err(Cause::NotAllowed.refusal(why));
-            }
-            Ok(ledger)
-        } else if is_operator {
-            self.connections.name_of_mandate(leg.ledger.cast()).ok_or_else(|| UNCONNECTED.into())
-        } else {
-            Err(NO_TELLER.into())
+    fn scope_of(&self, this: Ref<Self>, given: Ref<Teller>, is_operator: bool) -> Result<Scope> {
+        if self.is_live(given) {
+            let (escrow, ledger, debit) = given.read(|it| (it.escrow, it.ledger.clone(), it.debit.clone()));
+            ensure!(escrow == this, "{NO_TELLER}");
+            return Ok(Scope { ledger, debit, is_teller: true });
         }
+        ensure!(is_operator, "{NO_TELLER}");
+        let ledger = self.connections.name_of_mandate(given.cast()).ok_or(UNCONNECTED)?;
+        Ok(Scope { ledger, debit: None, is_teller: false })
+    }
+
+    pub(super) fn ledger_of(&self, this: Ref<Self>, leg: &Leg, is_operator: bool) -> Result<String> {
+        let scope = self.scope_of(this, leg.ledger, is_operator)?;
+        self.check_debit(&scope, leg).map(|()| scope.ledger)
+    }
+
+    /// The same, for one of many legs of the same caller.
+    pub(super) fn ledger_in(
+        &self,
+        this: Ref<Self>,
+        atlas: &mut Atlas,
+        leg: &Leg,
+        is_operator: bool,
+    ) -> Result<String> {
+        if let Some((_, scope)) = atlas.tellers.iter().find(|(teller, _)| *teller == leg.ledger) {
+            return self.check_debit(scope, leg).map(|()| scope.ledger.clone());
+        }
+        let scope = self.scope_of(this, leg.ledger, is_operator)?;
+        let ledger = self.check_debit(&scope, leg).map(|()| scope.ledger.clone());
+        if atlas.tellers.len() < MOST_KNOWN {
+            atlas.tellers.push((leg.ledger, scope));
+        }
+        ledger
+    }
+
+    fn check_debit(&self, Scope { ledger, debit, is_teller }: &Scope, leg: &Leg) -> Result<()> {
+        let account = leg.account;
+        if leg.amount >= 0 || !is_teller {
+            return Ok(());
+        }
+        if debit.as_ref().is_some_and(|it| !it.contains(account)) {
+            return Err(Cause::NotAllowed.refusal(format!("this teller may not debit account {account}")));
+        }
+        if let Some(keeper) = self.splits.keeper_of(ledger, account)
+            && self.home_tellers.contains(&leg.ledger.fingerprint())
+        {
+            let why =
+                format!("account {account} was split off to `{keeper}`, and only a bank there can debit it");
+            return Err(Cause::NotAllowed.refusal(why));
+        }
+        Ok(())
     }
 }
 

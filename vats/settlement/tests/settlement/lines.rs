@@ -54,7 +54,7 @@ fn ids_of_every_form_are_told_apart_shown_as_given_and_paid_once() {
     assert_eq!(market.balances(), [993, 1007]);
 }
 
-fn dated(world: &World, nth: u32) -> String {
+pub fn dated(world: &World, nth: u32) -> String {
     let ms = world.now().0;
     format!("{:08x}-{:04x}-7000-8000-{nth:012x}", ms >> 16, ms & 0xffff)
 }

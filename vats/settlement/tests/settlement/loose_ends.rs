@@ -155,7 +155,9 @@ fn a_call_that_many_settlements_share_is_not_cancelled_but_each_can_be() {
     let world = sandboxed();
     let market = Market::built(&world);
     world.cut(market.hub, market.banks[1]);
-    let settling = Vec::from_iter((0..10).map(|id| market.settle(&id.to_string(), 1)));
+    let mut settling = vec![market.settle("0", 1)];
+    world.run();
+    settling.extend((1..10).map(|id| market.settle(&id.to_string(), 1)));
     world.run();
     let cancel = |call: vatkeep_testkit::admin::CallInfo| {
         world.admin(market.hub, Command::CancelCall { id: call.id }).err()

@@ -38,6 +38,7 @@ mod reopening;
 mod rights;
 mod room;
 mod settling;
+mod shared_rows;
 mod stopped;
 mod storms;
 mod struck;

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use crate::{by_name::*, recovery::*, *};
 
-const ESCROW_0_7: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/escrow.wasm");
-
 impl Market<'_> {
     fn pinned<T>(&self, given: Pending<'_, Ref<T>>) -> Ref<T>
     where

@@ -18,7 +18,7 @@ use crate::{
         courier::{Courier, Task},
         links::Flow,
         round::{InHand, Round},
-        routes::{KnownLinks, Routes},
+        routes::{Atlas, Routes},
     },
     id::Id,
     packing::{pack, unpack},
@@ -167,6 +167,7 @@ impl Escrow {
             return Step { begin_at: Some(begin_at), late_at: step.late_at + PAUSE, ..step.clone() };
         }
         let payments: Vec<Payment> = unpack(&row);
+        vatkeep_sdk::declare_items(payments.len() as _);
         let refusals = step.file.read(|file| file.replayed_refusals(step.chunk));
         let works = |teller, amount| {
             self.ledger_of(this, &Leg::new::<Teller>(teller, header.payer.1, amount), true).is_ok()
@@ -183,7 +184,7 @@ impl Escrow {
             }
         };
         let (mut round, mut items, mut ends) = (Round::new(), Vec::new(), Vec::new());
-        let (mut lasts, mut known, mut replayed) = (BTreeMap::new(), KnownLinks::new(), Vec::new());
+        let (mut lasts, mut atlas, mut replayed) = (BTreeMap::new(), Atlas::default(), Vec::new());
         for (item, _) in unpack::<Items>(&step.items) {
             if let Some(end) = super::logged::replayed_refusal(&refusals, item) {
                 replayed.push((item, end));
@@ -195,7 +196,7 @@ impl Escrow {
                 &header,
                 &payments[(item - first) as usize],
                 may_pay[(item - first) as usize],
-                &mut known,
+                &mut atlas,
             ) {
                 Ok(attempt) => {
                     self.counts.admitted += 1;
@@ -213,7 +214,7 @@ impl Escrow {
         }
         let promise = |(item, place): (u32, usize)| {
             let InHand { number, attempt } = &mut round[place];
-            (item, self.promise_answer(*number, attempt))
+            (item, self.replies.promise(*number, attempt))
         };
         let answers = lasts.into_values().map(promise).collect();
         if !self.queue.needs_no_company(&round) {
@@ -253,7 +254,7 @@ impl Escrow {
                     Some((None, attempt)) => {
                         let answer = promised.unwrap_or_else(|| {
                             let mut round = vec![InHand { number, attempt }];
-                            let answer = self.promise_answer(number, &mut round[0].attempt);
+                            let answer = self.replies.promise(number, &mut round[0].attempt);
                             self.put_down(&mut round);
                             answer
                         });
@@ -301,7 +302,7 @@ impl Escrow {
         header: &Header,
         payment: &Payment,
         may_pay: bool,
-        known: &mut KnownLinks,
+        atlas: &mut Atlas,
     ) -> Result<Try, Result<Status>> {
         let (id, Payment(ledger, account, amount, reference)) = (Id::of(text), payment);
         let legs =
@@ -332,16 +333,16 @@ impl Escrow {
         {
             return Err(Err(reason.into()));
         }
-        let mut routes = Routes::knowing(std::mem::take(known));
+        let mut routes = Routes::default();
         for (leg, (ledger, account, amount)) in (0..).zip(legs) {
-            self.route(this, &mut routes, ledger.clone(), Move { leg, account, amount }, None)
+            self.route(this, (atlas, &mut routes), ledger.clone(), Move { leg, account, amount }, None)
                 .map_err(Err)?;
         }
         if let Some((ledger, _)) = routes.links().find(|(_, link)| link.flow == Flow::Stalled) {
             return Err(Err(Cause::Busy.refusal(format!("the link to `{ledger}` has no room"))));
         }
         let (parts, reference, timeout_ms) =
-            (routes.into_parts_noting(known).map_err(Err)?, reference.clone(), header.timeout_ms);
+            (routes.into_parts().map_err(Err)?.0, reference.clone(), header.timeout_ms);
         let terms = Terms {
             submitted: now(),
             parts,

@@ -108,7 +108,8 @@ impl Escrow {
         let mut load = 0;
         while load < SLICE_ROWS {
             let (at, number) = if walk.outcome > self.outcomes.feed.pruned() {
-                let (number, stamp) = self.outcomes.rows.get(&walk.outcome).expect("it has not been pruned");
+                let (number, stamp) =
+                    self.outcomes.from(walk.outcome).next().expect("it has not been pruned");
                 walk.outcome -= 1;
                 (stamp.0, number)
             } else if let Some((key, ())) = self.outcomes.exported.iter_after(walk.exported.as_ref()).next() {
@@ -119,7 +120,7 @@ impl Escrow {
                 return None;
             };
             let found = (number <= self.witnesses.last_of_0_6()).then(|| self.attempt(number)).flatten();
-            load += found.as_ref().map_or(1, |it| weight(it.leg_count as usize, it.stored_bytes()));
+            load += found.as_ref().map_or(1, |it| weight(it.leg_count as usize, it.stored_bytes));
             found.inspect(|attempt| self.log_if_ended_inside(number, attempt, at));
         }
         Some(Task::LogInside(Some(walk)))

@@ -219,6 +219,7 @@ impl Escrow {
             settled_by: None,
             reference: None,
             is_finished,
+            is_try: false,
             bytes: 0,
         }
     }
@@ -229,7 +230,7 @@ impl Escrow {
         }
         self.earlier.records.insert(&number, record);
         if newly_decided {
-            self.outcomes.feed.append(&mut self.outcomes.rows, |at| (number, at));
+            self.outcomes.append(&[number]);
             self.note_refund(number, record);
         }
     }

@@ -1,6 +1,8 @@
 //! The book that a restored ledger is given. It is read from the tries themselves. An index has only which ledgers there are
 //! in each *span* of numbers, so few payments write to it, and a quiet ledger's book passes over most of a busy hub's tries.
 
+use std::collections::BTreeMap;
+
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::escrow::Booking;
 
@@ -9,6 +11,7 @@ use crate::{
         Escrow,
         attempt::{Event, Try},
         links::Link,
+        round::InHand,
     },
     packing::pack,
     resync::{BOOK_PAGE_LEGS, Booked, Dated, PAGE_BYTES, PAGE_LEGS, TOO_OLD_LEDGER as TOO_OLD},
@@ -42,7 +45,7 @@ pub(in crate::escrow) fn page(entries: &[Booked]) -> Option<Bytes> {
 
 impl Try {
     pub(super) fn weight(&self) -> usize {
-        crate::resync::weight(self.leg_count as usize, self.stored_bytes())
+        crate::resync::weight(self.leg_count as usize, self.stored_bytes)
     }
 }
 
@@ -130,38 +133,36 @@ impl Escrow {
         self.links.keep(ledger, &link);
     }
 
-    /// Whether one of the try's ledgers is being resynced, or has yet to get a whole book.
-    pub(in crate::escrow) fn may_be_booked(&self, number: u64) -> bool {
-        let is_recovering = |ledger: &str| {
-            let standing = self.links.get(ledger).standing;
-            !standing.is_gone && (standing.has_session() || self.recovery.owed_books.contains(ledger))
-        };
-        self.attempt(number).is_some_and(|attempt| {
-            attempt.terms.parts.iter().any(|part| is_recovering(&part.ledger))
-                || attempt.witness().is_some_and(is_recovering)
-        })
+    /// Whether the ledger is being resynced, or has yet to get a whole book.
+    pub(in crate::escrow) fn may_need_book(&self, ledger: &str) -> bool {
+        let standing = self.links.get(ledger).standing;
+        !standing.is_gone && (standing.has_session() || self.recovery.owed_books.contains(ledger))
     }
 
-    /// A ledger that lacks this try can no longer be given it.
-    pub(in crate::escrow) fn note_forgotten(&mut self, number: u64, attempt: &Try) {
-        let span = number / SPAN_TRIES;
-        let next = self.tries.from(span * SPAN_TRIES).next().map_or(self.counts.admitted, |(next, _)| next);
-        if next / SPAN_TRIES > span {
-            let keys = self
-                .books
-                .spans
-                .iter_from(&(span, String::new()))
-                .map_while(|(key, ())| (key.0 == span).then_some(key));
-            Vec::from_iter(keys).iter().for_each(|key| _ = self.books.spans.remove(key));
+    /// For tries that have been removed, in order. A ledger that lacks one can no longer be given it.
+    pub(in crate::escrow) fn note_forgotten(&mut self, gone: &[InHand]) {
+        for neighbours in gone.chunk_by(|one, next| one.number / SPAN_TRIES == next.number / SPAN_TRIES) {
+            let span = neighbours[0].number / SPAN_TRIES;
+            let next =
+                self.tries.from(span * SPAN_TRIES).next().map_or(self.counts.admitted, |(next, _)| next);
+            if next / SPAN_TRIES > span {
+                let keys = self.books.spans.iter_from(&(span, String::new()));
+                let keys = Vec::from_iter(keys.map_while(|(key, ())| (key.0 == span).then_some(key)));
+                keys.iter().for_each(|key| _ = self.books.spans.remove(key));
+            }
         }
-        if let Some(witness) = attempt.witness().filter(|it| self.books.forgotten.get(*it) < Some(number)) {
-            self.books.forgotten.insert(witness, &number);
+        let mut lasts = BTreeMap::new();
+        for InHand { number, attempt } in gone {
+            let matters = |part: &usize| {
+                matches!(attempt.booking(*part), Booking::Try { .. })
+                    && (attempt.end() == Some(End::Committed) || attempt.terms.parts[*part].pays())
+            };
+            let ledgers = (0..attempt.parts().len()).filter(matters).map(|part| attempt.ledger(part));
+            ledgers.chain(attempt.witness()).for_each(|ledger| _ = lasts.insert(ledger, *number));
         }
-        for (place, part) in attempt.terms.parts.iter().enumerate() {
-            let is_booked = matches!(attempt.booking(place), Booking::Try { .. });
-            let matters = is_booked && (attempt.end() == Some(End::Committed) || part.pays());
-            if matters && self.books.forgotten.get(&part.ledger) < Some(number) {
-                self.books.forgotten.insert(&part.ledger, &number);
+        for (ledger, last) in lasts {
+            if self.books.forgotten.get(ledger) < Some(last) {
+                self.books.forgotten.insert(ledger, &last);
             }
         }
     }

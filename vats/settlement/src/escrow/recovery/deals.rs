@@ -63,9 +63,9 @@ impl Escrow {
     /// Whoever waited for the answer so far is told that the deal is pending.
     fn answer_anew(&mut self, number: u64, when: u64) -> Promise<Status> {
         let mut round = Vec::from_iter(self.in_hand(number));
-        self.replies.remove(&number).inspect(|earlier| _ = earlier.fulfil(round[0].attempt.status()));
+        self.replies.own.remove(&number).inspect(|earlier| _ = earlier.fulfil(round[0].attempt.status()));
         round[0].attempt.when = Some(when);
-        let answer = self.promise_answer(number, &mut round[0].attempt);
+        let answer = self.replies.promise(number, &mut round[0].attempt);
         self.put_down(&mut round);
         answer
     }

@@ -1,0 +1,133 @@
+//! Taking many clients' settlements in one crank. Each new ID gets a try, as it would [alone](super::settle), and they share their
+//! rows, their messages and their flights. A repeat or a deal may need a call of its own, so it is left to the ordinary method.
+
+use std::cell::Cell;
+
+use vatkeep_sdk::{Batch, Item, Replies, prelude::*};
+
+use super::{
+    Courier, Desk, Escrow, Settlement, Status, Task,
+    gather::Weight,
+    replies::Seat,
+    round::{InHand, Round},
+    routes::Atlas,
+};
+use crate::id::{Id, IdKey};
+
+type Calls<To> = Batch<(Settlement,), Status, To>;
+
+/// One crank takes no more, unless one settlement has them.
+const MOST_LEGS: usize = 1024;
+
+/// A settlement that can have no try, though its ID may have one already.
+struct Failed {
+    place: u8,
+    key: IdKey,
+    /// The last try before it.
+    after: u64,
+    error: Error,
+}
+
+impl Escrow {
+    pub(super) fn begin_for_desks(&mut self, this: Ref<Self>, calls: &Calls<Ref<Desk>>) {
+        let last = Cell::new(None);
+        self.begin_many(this, calls, false, |escrow, &desk| {
+            let is_sound = last.get() == Some(desk)
+                || desk.read(|it| it.escrow) == this && escrow.check_gift(desk).is_ok();
+            last.set(is_sound.then_some(desk));
+            is_sound
+        });
+    }
+
+    /// A call whose target `is_sound` may come with the others.
+    pub(super) fn begin_many<To>(
+        &mut self,
+        this: Ref<Self>,
+        calls: &Calls<To>,
+        is_operator: bool,
+        is_sound: impl Fn(&Self, &To) -> bool,
+    ) {
+        if self.queue.has_reserves() {
+            self.flush(this).into_iter().for_each(|flight| Courier::spawn(this, Task::Carry(flight)));
+        }
+        let (first, count) = (self.counts.admitted + 1, calls.items.len());
+        let (mut round, mut keys) = (Round::with_capacity(count), Vec::with_capacity(count));
+        let (mut atlas, mut replies, mut failed, mut legs) =
+            (Atlas::default(), Replies::new(), Vec::new(), 0);
+        // No reserve may overtake that of an earlier call, so once one that may make some is left alone, all the rest are.
+        let mut is_open = self.earlier.is_unused();
+        for &Item { place, args: (ref settlement,), ref target } in &calls.items {
+            legs += settlement.legs.len();
+            is_open = is_open && legs <= MOST_LEGS && settlement.when.is_none() && is_sound(self, target);
+            if !is_open {
+                replies.alone(place);
+                continue;
+            }
+            let payer =
+                match settlement.id_per_payer.then(|| self.only_payer(this, &settlement.legs)).transpose() {
+                    Ok(payer) => payer,
+                    Err(error) => {
+                        replies.refuse(place, error);
+                        continue;
+                    }
+                };
+            let id = Id::of(&settlement.id);
+            let key = id.key_of(payer.as_ref(), self.counts.salt);
+            match self.draft(this, &mut atlas, id, settlement, is_operator) {
+                Ok((attempt, links)) if let Err(error) = atlas.check_links(&attempt, &links) => {
+                    failed.push(Failed { place, key, after: self.counts.admitted, error })
+                }
+                Ok((mut attempt, _)) => {
+                    self.counts.admitted += 1;
+                    (attempt.has_reply, attempt.seat) = (true, Some(Seat { back: round.len() as u8, place }));
+                    keys.push((key, self.counts.admitted));
+                    round.push(InHand { number: self.counts.admitted, attempt });
+                }
+                Err(error) => failed.push(Failed { place, key, after: self.counts.admitted, error }),
+            }
+        }
+        let mut holders = self.claim_ids(&keys).into_iter();
+        round.retain_mut(|InHand { number, attempt }| {
+            let is_new = holders.next().flatten().is_none();
+            match attempt.seat {
+                Some(seat) if !is_new => replies.alone(seat.place),
+                _ => self.open_claimed(*number, attempt),
+            }
+            is_new
+        });
+        for Failed { place, key, after, error } in failed {
+            match self.numbers.get(&key) {
+                Some(number) if number <= after => replies.alone(place),
+                _ => replies.refuse(place, error),
+            }
+        }
+        calls.answers.send(replies);
+        if !round.is_empty() {
+            self.replies.seated.insert(&first, &(calls.answers, round.len() as u8));
+            self.send_new(this, round);
+        }
+    }
+
+    fn claim_ids(&mut self, keys: &[(IdKey, u64)]) -> Vec<Option<u64>> {
+        let claim = |(key, number): &(IdKey, u64)| {
+            self.numbers.get(key).or_else(|| {
+                self.numbers.insert(key, number);
+                None
+            })
+        };
+        keys.iter().map(claim).collect()
+    }
+
+    fn send_new(&mut self, this: Ref<Self>, mut round: Round) {
+        if self.queue.would_be_overtaken(&round) {
+            self.gather(this, &round);
+            return self.put_down(&mut round);
+        }
+        while !round.is_empty() {
+            let mut weight = Weight::default();
+            let rest = round.split_off(round.iter().take_while(|it| weight.add(Some(&it.attempt))).count());
+            let flight = self.launch(this, std::mem::replace(&mut round, rest), None);
+            flight.into_iter().for_each(|flight| Courier::spawn(this, Task::Carry(flight)));
+        }
+    }
+}
