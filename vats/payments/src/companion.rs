@@ -303,6 +303,22 @@ pub(crate) fn give<T: Object>(place: &Place, make: impl FnOnce(u64) -> T) -> Ref
     Ref::with_deed(make(deed.reader), &deed)
 }
 
+/// Revokes a reader, by the note that has its ID.
+pub(crate) async fn take_back<C: Companion, T: Object>(
+    this: Ref<C>,
+    given: Ref<T>,
+    id_of: fn(&T) -> u64,
+    make_note: fn(u64) -> C::Note,
+) -> Result<()> {
+    if given.is_own() {
+        note(this, &make_note(given.read(id_of))).await?;
+    }
+    if given.is_own() {
+        given.revoke();
+    }
+    Ok(())
+}
+
 /// Answers the kernel's `revive`. `None`, after a pause, while the party has yet to recover.
 pub(crate) async fn revive<C: Companion, T: Object>(
     this: Ref<C>,

@@ -1,7 +1,7 @@
 //! `payroll`: one account pays each row of a file.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -25,8 +25,11 @@ use crate::output::{Consent, count, printable, with_progress};
 use crate::{Exit, files};
 
 const AT_ONCE: usize = 256;
-/// After this many rows in a row have had no outcome, no more are sent to their bank; and after this many, to any.
-const MOST_UNFINISHED: [usize; 2] = [AT_ONCE, 8 * AT_ONCE];
+/// Each bank has its share of those places, but at least these, so one that is away holds up no other's rows.
+const LEAST_SHARE: usize = 32;
+/// After this many rows in a row have had no outcome, no more are sent. Of one bank's it takes its places, or [`AT_ONCE`]
+/// that are short of funds.
+const MOST_UNFINISHED: usize = 8 * AT_ONCE;
 const MAX_ID_BYTES: usize = 100;
 
 #[derive(clap::Args)]
@@ -203,13 +206,13 @@ impl Payroll {
     }
 }
 
-/// Finds the rows that earlier sendings paid. That needs no hub.
+/// Finds the rows that earlier sendings paid.
 async fn look_up(bank: &Bank, account: u64, rows: &mut [Row]) -> Result<()> {
     for rows in rows.chunks_mut(AT_ONCE) {
         let ids = Vec::from_iter(rows.iter().map(|it| &it.order.id));
         let paid: Vec<Option<Payment>> = insist(async || bank.0.read(bank.1, "paid_rows", &(account, &ids)).await)
             .await
-            .context("nothing was sent, since the bank does not say which rows it has paid; it must be of version 0.7 or later")?;
+            .context("nothing was sent, since the bank does not say which rows it has paid; it needs its hub, and version 0.7 or later")?;
         for (row, paid) in rows.iter_mut().zip(paid) {
             (row.was_paid, row.answer) = (paid.is_some(), paid.map(Ok));
         }
@@ -226,25 +229,32 @@ fn payees_bank(order: &Order) -> &str {
 
 /// `others` are the accounts that have sent this payroll before.
 async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
-    let (all, done, overall) = (rows.len(), Cell::new(0), Cell::new(0));
-    let by_bank =
-        HashMap::<_, _>::from_iter(rows.iter().map(|it| (payees_bank(&it.order).to_owned(), Cell::new(0))));
-    let pay = async |row: &mut Row| {
-        let unfinished = [&by_bank[payees_bank(&row.order)], &overall];
-        if row.answer.is_none()
-            && unfinished.iter().zip(MOST_UNFINISHED).all(|(count, most)| count.get() < most)
-        {
-            let others = Vec::from_iter(others.iter().map(|&it| (it, sheet.row_id(it, &row.order.to))));
-            let answer: Result<Payment, _> =
-                insist(async || bank.0.call(bank.1, "pay_row", &(&row.order, &others)).await).await;
-            let is_unfinished =
-                answer.as_ref().is_err_and(|it| Refusal::of(it).map_or(!it.is_outcome(), |it| it.repeat));
-            unfinished.iter().for_each(|it| it.update(|count| if is_unfinished { count + 1 } else { 0 }));
-            row.was_paid = answer.as_ref().is_ok_and(|it| it.id != row.order.id);
-            row.answer = Some(answer);
-        }
-        done.update(|done| done + 1);
+    let (all, mut by_bank) = (rows.len(), BTreeMap::<_, Vec<_>>::new());
+    for row in rows.iter_mut().filter(|it| it.answer.is_none()) {
+        by_bank.entry(payees_bank(&row.order).to_owned()).or_default().push(row);
+    }
+    let unpaid: usize = by_bank.values().map(Vec::len).sum();
+    let (done, overall) = (Cell::new(all - unpaid), Cell::new(0));
+    let pay_bank = async |rows: Vec<&mut Row>| {
+        let (places, unfinished) = ((AT_ONCE * rows.len() / unpaid).max(LEAST_SHARE), Cell::new(0));
+        let pay = async |row: &mut Row| {
+            if unfinished.get() < AT_ONCE && overall.get() < MOST_UNFINISHED {
+                let others = Vec::from_iter(others.iter().map(|&it| (it, sheet.row_id(it, &row.order.to))));
+                let answer: Result<Payment, _> =
+                    insist(async || bank.0.call(bank.1, "pay_row", &(&row.order, &others)).await).await;
+                let weight = answer.as_ref().err().and_then(|error| match Refusal::of(error) {
+                    Some(it) if it.repeat && it.code == "insufficient_funds" => Some(1),
+                    it => it.map_or(!error.is_outcome(), |it| it.repeat).then(|| AT_ONCE.div_ceil(places)),
+                });
+                unfinished.update(|count| weight.map_or(0, |weight| count + weight));
+                overall.update(|count| weight.map_or(0, |_| count + 1));
+                row.was_paid = answer.as_ref().is_ok_and(|it| it.id != row.order.id);
+                row.answer = Some(answer);
+            }
+            done.update(|done| done + 1);
+        };
+        futures::stream::iter(rows).map(pay).buffer_unordered(places).collect::<()>().await;
     };
-    let paying = futures::stream::iter(rows).map(pay).buffer_unordered(AT_ONCE).collect::<()>();
+    let paying = futures::future::join_all(by_bank.into_values().map(pay_bank));
     with_progress(paying, async || format!("{} of {all} rows", done.get())).await;
 }

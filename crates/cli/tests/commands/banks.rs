@@ -102,6 +102,17 @@ async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
     a_payroll_pays_no_account_twice_however_it_is_spelt_or_pruned(&north).await;
     a_half_paid_payroll_counts_the_rows_that_it_does_not_send(&north, &south).await;
     another_account_pays_no_row_that_was_refunded_or_whose_alias_has_moved(&north, &south).await;
+
+    // No one answers the screen now, so each row to that bank waits for a minute.
+    let hook = json!({ "hook": south.call("screen address").await });
+    south.ok(format_args!("call ledger screen '{hook}'")).await;
+    let silent = String::from_iter((1000..1300).map(|account| format!("south,{account},0.01\n")));
+    north.put("august.csv", format!("bank,account,amount\n{silent}north,21,0.07\n"));
+    north.ok("call ledger open_accounts 21 1 0").await;
+    let line = "payroll bank august.csv --account 1 --id august --yes";
+    let _paying = shop
+        .spawn(Command::new(VATKEEP).args(line.split(' ')).current_dir(&north.0), &home.join("august.log"));
+    assert!(eventually_within(50, async || north.call("ledger balance 21").await["balance"] == 7).await);
 }
 
 async fn a_payroll_pays_no_account_twice_however_it_is_spelt_or_pruned(north: &At) {

@@ -5,6 +5,7 @@ mod backlog;
 mod errand;
 mod history;
 mod intake;
+mod limits;
 mod log;
 mod meanings;
 mod notices;
@@ -149,6 +150,11 @@ pub struct Bank {
     /// The long ones of each order.
     #[map(name = "waits")]
     waits: Map<OrderKey, Vec<waits::Wait>>,
+    /// What each account that waits for a [limit](limits) would pay, and the same in order, but for those that have been woken.
+    #[map(name = "wants")]
+    wants: Map<u64, limits::Want>,
+    #[map(name = "limited")]
+    limited: Map<(String, i64, u64), ()>,
     /// The notes of each queued payment, and once that is pruned, by when they may be dropped.
     #[map(name = "noted")]
     noted: Map<OrderKey, pruning::Noted>,
@@ -343,6 +349,8 @@ impl Vat for Bank {
             row_escrows: Map::new(),
             left: Map::new(),
             noted: Map::new(),
+            wants: Map::new(),
+            limited: Map::new(),
             spent_notes: Map::new(),
             newcomers: Map::new(),
         });
@@ -574,14 +582,7 @@ impl Bank {
 
     /// Revokes a reader.
     pub async fn revoke_given(this: Ref<Self>, given: Ref<BankReader>) -> Result<()> {
-        if !given.is_own() {
-            return Ok(());
-        }
-        companion::note(this, &Note::Revoke(given.read(|reader| reader.of.1))).await?;
-        if given.is_own() {
-            given.revoke();
-        }
-        Ok(())
+        companion::take_back(this, given, |reader| reader.of.1, Note::Revoke).await
     }
 
     /// Each round is a new call, so an upgrade's code takes over at the next.

@@ -96,6 +96,7 @@ impl Bank {
         match kept.turn() {
             Some(turn) => {
                 self.queue.remove(&turn);
+                self.end_wait_for_limit(turn.0);
                 self.forget_turn(turn, &kept.payment.id);
             }
             None => _ = self.requested.remove(&kept.payment.key()),

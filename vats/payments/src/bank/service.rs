@@ -9,7 +9,9 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Bank, Kept, RELAYED, THE_HUB,
     errand::{Errand, ErrandCalls},
-    funds_if_any, orders,
+    funds_if_any,
+    limits::Want,
+    orders,
     queue::{Due, Turn},
     sendings::{IdState, id_state},
     switch,
@@ -24,6 +26,9 @@ use crate::{
 
 /// An offer that is still on hold after this long waits for its payee's bank.
 const SLOW: Duration = Duration::from_secs(2);
+
+/// An account that leaves it to another to try a limit still tries this often, since a split ledger has several.
+const RAREST_TRY: Duration = Duration::from_secs(600);
 
 #[record]
 pub(super) struct Offer {
@@ -128,6 +133,8 @@ enum Next {
     Wait,
     /// The same, but nothing rings when a hold is freed, a limit is raised or a link comes back.
     Poll,
+    /// The same, for a mandate's limit.
+    Limited(Want),
 }
 
 impl Service {
@@ -161,10 +168,23 @@ impl Service {
         if next == Next::GoOn {
             return Some(self);
         }
+        let is_relieved = bank.update(|bank| match &next {
+            Next::Limited(want) if bank.is_errand_of(self.account, errand) => {
+                bank.wait_for_limit(self.account, want)
+            }
+            _ => {
+                bank.end_wait_for_limit(self.account);
+                false
+            }
+        });
         if !self.has_news {
-            if next == Next::Poll || has_passed {
+            if next != Next::Wait || has_passed {
                 let left_ms = deadline.0.checked_sub(now().0).unwrap_or(u64::MAX);
-                _ = timeout(Duration::from_millis(left_ms.clamp(1, 100 << self.failures.min(6))), bell).await;
+                let mut pause_ms = 100 << self.failures.min(6);
+                if is_relieved && !has_passed && now() < deadline {
+                    pause_ms = (left_ms / 2).clamp(pause_ms, RAREST_TRY.as_millis() as u64);
+                }
+                _ = timeout(Duration::from_millis(left_ms.clamp(1, pause_ms)), bell).await;
             } else {
                 _ = timeout_at(deadline, bell).await;
             }
@@ -228,7 +248,10 @@ impl Service {
             }
             (Some(Err(_)), _) if bank.read(|bank| bank.is_overtaken(kept)) => Next::GoOn,
             (Some(Err(_)), None | Some("unavailable")) => Next::Poll,
-            (_, Some("insufficient_funds" | "over_limit")) if now() < kept.due().1 => Next::Poll,
+            (_, Some("insufficient_funds")) if now() < kept.due().1 => Next::Poll,
+            (_, Some("over_limit")) if now() < kept.due().1 => {
+                Next::Limited((kept.payment.payee.ledger.clone(), kept.payment.amount))
+            }
             (_, code) => self.pass(bank, kept, code.is_none_or(|it| it == LEDGER_UNAVAILABLE)).await,
         };
         bank.update(|bank| {

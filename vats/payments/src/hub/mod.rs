@@ -208,14 +208,7 @@ impl Hub {
 
     /// Revokes a reader.
     pub async fn revoke_given(this: Ref<Self>, given: Ref<HubReader>) -> Result<()> {
-        if !given.is_own() {
-            return Ok(());
-        }
-        companion::note(this, &Note::Revoke(given.read(|reader| reader.of.1))).await?;
-        if given.is_own() {
-            given.revoke();
-        }
-        Ok(())
+        companion::take_back(this, given, |reader| reader.of.1, Note::Revoke).await
     }
 
     /// Each round is a new call, so an upgrade's code takes over at the next.

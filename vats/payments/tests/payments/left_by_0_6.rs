@@ -128,6 +128,24 @@ impl<'w> Old<'w> {
         ]
     }
 
+    fn split_off(&self, annex: Remote<'w, Ledger>) {
+        connect(self.scheme.centre.escrow, "annex", annex);
+        self.scheme.centre.escrow.split("north", vec![(100, "annex".to_owned())]).wait().unwrap();
+    }
+
+    /// The first bank pays from a split-off account, and is then restored and upgraded.
+    fn pay_from_an_annex_and_forget_it(&self) -> (Remote<'w, Ledger>, Order) {
+        let (scheme, [kernel]) = (&self.scheme, self.scheme.world.kernels());
+        let annex = open_ledger(scheme.world, scheme.directory, kernel, "EUR");
+        annex.open_accounts(100, 1, OPENING, None).wait().unwrap();
+        self.split_off(annex);
+        let (backups, rent) = (scheme.back_up(NORTH), Order { account: 100, ..order_to("x", "south", 1, 5) });
+        assert_eq!(fate(scheme.banks[0].pay(&rent).wait()), "committed");
+        scheme.restore(&backups);
+        self.upgrade();
+        (annex, rent)
+    }
+
     fn accept_for_a_while(&self) {
         for _ in 0..10 {
             let questions = self.worker.next();
@@ -484,20 +502,9 @@ fn a_split_off_accounts_paid_id_is_not_queued_on_other_terms() {
 fn repeat_a_split_off_accounts_order_at_a_spare_hub(has_mandate: bool, amount: i64) -> [String; 2] {
     let world = sandboxed();
     let mut old = Old::new(&world);
-    let (bank, [kernel]) = (old.scheme.banks[0], world.kernels());
-    let annex = open_ledger(&world, old.scheme.directory, kernel, "EUR");
-    annex.open_accounts(100, 1, OPENING, None).wait().unwrap();
-    let split = |escrow| {
-        connect(escrow, "annex", annex);
-        escrow.split("north", vec![(100, "annex".to_owned())]).wait().unwrap();
-    };
-    split(old.scheme.centre.escrow);
-    let (backups, rent) = (old.scheme.back_up(NORTH), Order { account: 100, ..order_to("x", "south", 1, 5) });
-    assert_eq!(fate(bank.pay(&rent).wait()), "committed");
-    old.scheme.restore(&backups);
-    old.upgrade();
+    let (bank, (annex, rent)) = (old.scheme.banks[0], old.pay_from_an_annex_and_forget_it());
     old.scheme.move_to_a_spare_hub();
-    split(old.scheme.centre.escrow);
+    old.split_off(annex);
     if has_mandate {
         assert_eq!(fate(bank.pay(Order { amount: 6, ..rent.clone() }).wait()), "error: paid_before");
     } else {
@@ -540,23 +547,12 @@ fn a_window_that_a_restore_of_0_6_misfiled_does_not_list_the_wrong_payments() {
 fn a_spare_hub_that_lacks_a_split_does_not_disown_what_0_6_paid_from_there() {
     let world = sandboxed();
     let mut old = Old::new(&world);
-    let (bank, [kernel]) = (old.scheme.banks[0], world.kernels());
-    let annex = open_ledger(&world, old.scheme.directory, kernel, "EUR");
-    annex.open_accounts(100, 1, OPENING, None).wait().unwrap();
-    let split = |escrow| {
-        connect(escrow, "annex", annex);
-        escrow.split("north", vec![(100, "annex".to_owned())]).wait().unwrap();
-    };
-    split(old.scheme.centre.escrow);
-    let (backups, rent) = (old.scheme.back_up(NORTH), Order { account: 100, ..order_to("x", "south", 1, 5) });
-    assert_eq!(fate(bank.pay(&rent).wait()), "committed");
-    old.scheme.restore(&backups);
-    old.upgrade();
+    let (bank, (annex, rent)) = (old.scheme.banks[0], old.pay_from_an_annex_and_forget_it());
     // The only escrow that the ledger has had knows every split.
     assert_eq!(fate(bank.pay(Order { account: 9, ..rent.clone() }).wait()), "error: no_account");
     old.scheme.move_to_a_spare_hub();
     assert_eq!([bank.pay(&rent), bank.cancel(100, "x")].map(|it| fate(it.wait())), ["later: unavailable"; 2]);
-    split(old.scheme.centre.escrow);
+    old.split_off(annex);
     assert_eq!(fate(bank.pay(rent).wait()), "committed");
     assert_eq!(annex.balance(100).wait().unwrap().balance, OPENING - 5);
 }

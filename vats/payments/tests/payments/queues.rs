@@ -481,3 +481,36 @@ fn an_offer_that_passes_another_leaves_it_its_funds_however_late_it_comes() {
     ledger.keep_back(1, "x", 990).wait().unwrap();
     assert_eq!([offer(11), offer(10)], [Err("later: insufficient_funds".into()), Ok(true)]);
 }
+
+#[test]
+fn accounts_that_wait_for_one_limit_share_their_tries_and_are_paid_as_it_has_room() {
+    let cranks = [1, 200].map(|count| {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let limit =
+            |limit| scheme.ledgers[1].mandate("hub", Terms { debit: Accounts::all(), credit: None, limit });
+        limit(5).wait().unwrap();
+        scheme.ledgers[0].open_accounts(100, count, OPENING, None).wait().unwrap();
+        let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+        for account in 100..100 + count {
+            // The last has the least.
+            let amount = if account == 99 + count { 10 } else { 50 };
+            scheme.banks[0]
+                .pay(Order { account, queue, ..order_to("tax", "south", 1, amount) })
+                .wait()
+                .unwrap();
+        }
+        world.advance(A_WHILE);
+        let cranks = || world.status(scheme.centre.kernel).counters.cranks;
+        let before = cranks();
+        world.advance(10 * A_WHILE);
+        let waiting = cranks() - before;
+        for (room, paid) in [(20, 10), (u64::MAX, 50 * count as i64 - 40)] {
+            limit(room).wait().unwrap();
+            world.advance(A_WHILE / 2);
+            assert_eq!(scheme.balances()[1], OPENING + paid, "{count}");
+        }
+        waiting
+    });
+    assert!(cranks[1] < 2 * cranks[0], "{cranks:?}");
+}
