@@ -109,7 +109,7 @@ async fn a_payroll_is_screened_told_and_exported_and_pays_no_one_twice() {
     let silent = String::from_iter((1000..1300).map(|account| format!("south,{account},0.01\n")));
     north.put("august.csv", format!("bank,account,amount\n{silent}north,21,0.07\n"));
     north.ok("call ledger open_accounts 21 1 0").await;
-    let line = "payroll bank august.csv --account 1 --id august --yes";
+    let line = "payroll bank ../august.csv --account 1 --id august --yes";
     let _paying = shop
         .spawn(Command::new(VATKEEP).args(line.split(' ')).current_dir(&north.0), &home.join("august.log"));
     assert!(eventually_within(50, async || north.call("ledger balance 21").await["balance"] == 7).await);
