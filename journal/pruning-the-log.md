@@ -37,6 +37,7 @@ The user's test now finds 28 bytes and 0. `vatkeep-lab bench pay --upkeep` on fi
 ## Modules
 
 A count of uses for each module would cost every suspended call a write. A search after each upgrade, termination and start costs nothing otherwise. It leaves a module whose last open call ends later until the next of those.
+An interpreter outlasts its last program by one search. At first it did not, and twenty rounds of terminating and deploying a TypeScript vat put it in the log twenty times.
 A shared cache is left to its limit of 90 days, since another kernel may run the module, and would compile it again at its next start.
 
 ## What still grows

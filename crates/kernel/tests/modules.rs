@@ -77,7 +77,7 @@ fn a_module_leaves_the_store_once_no_vat_has_it_and_can_be_deployed_again() {
     assert_eq!(kept_after(deploy(b"<a>")), "<a>");
     assert_eq!(kept_after(upgrade(&program("<b>"))), "<b><engine>");
     assert_eq!(kept_after(upgrade(&program("<c>"))), "<c><engine>");
-    assert_eq!(kept_after(upgrade(b"<a>")), "<a>");
+    assert_eq!(kept_after(upgrade(b"<a>")), "<a><engine>");
     assert_eq!(kept_after(Command::Terminate { vat: "app".into() }), "");
     assert_eq!(kept_after(deploy(&program("<b>"))), "<b><engine>");
 }

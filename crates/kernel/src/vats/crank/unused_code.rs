@@ -24,7 +24,7 @@ pub(super) struct Search {
 #[derive(Clone, Copy)]
 enum Next {
     Calls(CallId),
-    /// Each that is in use may be a program, which keeps its interpreter.
+    /// Even an unused program keeps its interpreter until the next search, since another is likely to follow it.
     Programs(CodeNo),
     Unused(CodeNo),
 }
@@ -53,9 +53,9 @@ impl VatStep<'_> {
                 next.map_or(Next::Programs(CodeNo(0)), Next::Calls)
             }
             Next::Programs(from) => {
-                search.used.range(from..).next().map_or(Next::Unused(CodeNo(0)), |code| {
+                self.unused_from(from, &BTreeSet::new()).map_or(Next::Unused(CodeNo(0)), |code| {
                     found.extend(
-                        self.db.modules.get(code).and_then(|row| read_program_row(row)).map(|it| it.0),
+                        self.db.modules.get(&code).and_then(|row| read_program_row(row)).map(|it| it.0),
                     );
                     Next::Programs(CodeNo(code.0 + 1))
                 })
