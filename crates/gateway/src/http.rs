@@ -307,6 +307,9 @@ impl Http {
                 if length > MAX_REQUEST_BYTES {
                     return Err(too_large());
                 }
+                if length != announced {
+                    self.place.note_unfinished(length);
+                }
                 if length > PART_BYTES && room.is_none() {
                     room = Some(self.place.begin_upload(target).await);
                 }
@@ -317,7 +320,9 @@ impl Http {
             }
             Ok(())
         };
-        if let Err(error) = timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(slow())) {
+        let read = timeout(PATIENCE, read).await;
+        self.place.note_unfinished(0);
+        if let Err(error) = read.unwrap_or_else(|_| Err(slow())) {
             discard(body);
             return Err(error);
         }

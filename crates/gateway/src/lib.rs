@@ -15,6 +15,7 @@ mod console;
 mod health;
 mod http;
 mod listen;
+mod lobby;
 mod manners;
 mod metrics;
 mod monitor;
@@ -32,6 +33,7 @@ mod session;
 mod stream;
 mod throttle;
 mod traces;
+mod unfinished;
 mod uploads;
 
 pub use backend::{Backend, Batch, BoxFuture, Input, Role};

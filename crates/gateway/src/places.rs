@@ -10,43 +10,50 @@ use std::{
     net::{IpAddr, Ipv6Addr},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 use vatkeep_wire::Token;
 
 use crate::{
+    Limits,
     session::Context,
+    unfinished::{self, Unfinished},
     uploads::{Room, Upload},
 };
 
 const STRANGERS_SHARE: usize = 4;
-/// A client that is evicted as it waits connects again, and evicts another. With more of them than places, that would take
-/// all of the kernel's time. So the port rests after every so many, and newcomers wait in the system's queue.
+/// A client that is evicted while it is active connects again, and evicts another. With more of them than places, that would take
+/// all of the kernel's time. So the port rests after every so many, and newcomers wait in the [lobby](crate::lobby).
 const INTERRUPTED_PER_REST: u32 = 16;
-const REST: Duration = Duration::from_millis(32);
+pub(crate) const REST: Duration = Duration::from_millis(32);
+/// A client is active while it waits for an answer, and for this long afterwards.
+const ACTIVE_MS: u64 = 500;
 
 pub(crate) struct Places {
     limit: usize,
     table: Mutex<Table>,
     /// Counts uses, to order them.
     clock: AtomicU64,
+    unfinished: Mutex<Unfinished<Arc<Seat>>>,
     large_requests: Arc<Room>,
     /// A stranger's large request may be the repeat of a call whose URL's lease has ended, so it is still read.
     strangers_large_requests: Arc<Room>,
     pub evictions: AtomicU64,
-    /// Clients that were evicted as they waited for answers, since the port last rested.
-    interrupted: AtomicU32,
+    began: Instant,
 }
 
 #[derive(Default)]
 struct Table {
     strangers: Group,
     clients: Group,
+    /// Active clients that were evicted since the port last rested.
+    interrupted: u32,
+    rests_until: Option<Instant>,
 }
 
 /// Each address's are in order of arrival.
@@ -62,6 +69,10 @@ struct Seat {
     is_client: AtomicBool,
     is_waiting: AtomicBool,
     used_at: AtomicU64,
+    /// Since the port began.
+    used_at_ms: AtomicU64,
+    /// When its unfinished request last grew, or 0 if it has none that counts.
+    grown_at: AtomicU64,
     /// Has no permits, and is closed to evict the connection.
     tenancy: Semaphore,
 }
@@ -75,22 +86,26 @@ pub(crate) struct Place {
 }
 
 impl Places {
-    pub fn new(limit: usize, large_requests: usize) -> Self {
+    pub fn new(limits: &Limits) -> Self {
         Self {
-            limit,
+            limit: limits.connections,
+            unfinished: Mutex::new(Unfinished::new(limits.unfinished_bytes)),
             table: Mutex::default(),
             clock: AtomicU64::new(0),
-            large_requests: Room::new(large_requests),
+            large_requests: Room::new(limits.large_requests),
             strangers_large_requests: Room::new(1),
             evictions: AtomicU64::new(0),
-            interrupted: AtomicU32::new(0),
+            began: Instant::now(),
         }
     }
 
-    /// How long to accept no connection, if any such rest is due.
-    pub fn take_rest(&self) -> Option<Duration> {
-        let rested = |count: u32| count.checked_sub(INTERRUPTED_PER_REST);
-        self.interrupted.try_update(Relaxed, Relaxed, rested).ok().map(|_| REST)
+    /// Whether a new connection may have a place now.
+    pub fn are_offered(&self) -> bool {
+        self.table.lock().rests_until.is_none_or(|until| until <= Instant::now()) || self.taken() < self.limit
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.began.elapsed().as_millis() as u64
     }
 
     pub fn taken(&self) -> usize {
@@ -154,14 +169,20 @@ impl Place {
             is_client: false.into(),
             is_waiting: false.into(),
             used_at: number.into(),
+            used_at_ms: 0.into(),
+            grown_at: 0.into(),
             tenancy: Semaphore::new(0),
         });
         let mut table = places.table.lock();
         if let Some(evicted) = table.make_room(places.limit) {
             evicted.tenancy.close();
             places.evictions.fetch_add(1, Relaxed);
-            let is_interrupted = evicted.is_client.load(Relaxed) && evicted.is_waiting.load(Relaxed);
-            places.interrupted.fetch_add(is_interrupted.into(), Relaxed);
+            let is_active = evicted.is_waiting.load(Relaxed)
+                || places.now_ms() < evicted.used_at_ms.load(Relaxed) + ACTIVE_MS;
+            table.interrupted += u32::from(is_active && evicted.is_client.load(Relaxed));
+            if table.interrupted == INTERRUPTED_PER_REST {
+                (table.interrupted, table.rests_until) = (0, Some(Instant::now() + REST));
+            }
         }
         table.strangers.insert(source, number, seat.clone());
         drop(table);
@@ -194,7 +215,27 @@ impl Place {
 
     pub fn note_use(&self, is_waiting: bool) {
         self.seat.is_waiting.store(is_waiting, Relaxed);
-        self.seat.used_at.store(self.context.shared.places.clock.fetch_add(1, Relaxed), Relaxed);
+        let places = &self.context.shared.places;
+        self.seat.used_at.store(places.clock.fetch_add(1, Relaxed), Relaxed);
+        self.seat.used_at_ms.store(places.now_ms(), Relaxed);
+    }
+
+    /// So much has come of a request that has yet to end. It may evict others, or this one.
+    pub fn note_unfinished(&self, bytes: usize) {
+        let (places, cost) = (&self.context.shared.places, unfinished::cost(bytes));
+        if cost == 0 && self.seat.grown_at.load(Relaxed) == 0 {
+            return;
+        }
+        let mut unfinished = places.unfinished.lock();
+        let at = if cost > 0 { places.clock.fetch_add(1, Relaxed) } else { 0 };
+        unfinished.remove(self.seat.grown_at.swap(at, Relaxed));
+        if cost > 0 {
+            unfinished.insert(at, cost, self.seat.clone());
+        }
+        while let Some(evicted) = unfinished.take_excess() {
+            evicted.tenancy.close();
+            places.evictions.fetch_add(1, Relaxed);
+        }
     }
 
     /// The request that is being read has turned out large. It is to `target`, if that is known yet.
@@ -208,6 +249,7 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
+        self.note_unfinished(0);
         let mut table = self.context.shared.places.table.lock();
         table.strangers.remove(self.source, self.number);
         table.clients.remove(self.source, self.number);

@@ -180,7 +180,7 @@ impl Port {
             reply_bytes: Meter::default(),
             admission: Admission::default(),
             read_until: Mutex::new(Instant::now()),
-            places: Places::new(limits.connections, limits.large_requests),
+            places: Places::new(&limits),
             roaming: Arc::default(),
             scrapes: Scrapes::default(),
             throttle: Throttle::default(),

@@ -20,7 +20,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc::UnboundedReceiver,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
@@ -28,8 +28,9 @@ use crate::{
     Backend, Port, Role,
     admin::AdminSocket,
     http::Http,
+    lobby::Lobby,
     patience::{PATIENCE, Patient},
-    places::Place,
+    places::{Place, REST},
     relay::Route,
     session::Context,
 };
@@ -47,6 +48,8 @@ pub struct Limits {
     pub open_requests: usize,
     /// Requests that the kernel has not yet taken, each counted as 1 KiB and its arguments. Past it, no more are read.
     pub untaken_bytes: usize,
+    /// Requests that are partly read, as far as `large_requests` does not cover them. Past it, the stalest are ended.
+    pub unfinished_bytes: usize,
     /// Results that their clients have not yet read.
     pub reply_bytes: usize,
     /// How many requests over 64 KiB are read at once, besides those that fit in a pool of as much room again.
@@ -67,6 +70,7 @@ impl Default for Limits {
             connections: 4096,
             open_requests: 200_000,
             untaken_bytes: 32 << 20,
+            unfinished_bytes: 1 << 30,
             reply_bytes: 128 << 20,
             large_requests: 8,
         }
@@ -102,6 +106,7 @@ pub struct Gateway {
     public_address: Option<Arc<str>>,
     relayed: Option<UnboundedReceiver<(DuplexStream, IpAddr)>>,
     port: Port,
+    lobby: Lobby,
 }
 
 impl Gateway {
@@ -116,6 +121,7 @@ impl Gateway {
         }
         let files = getrlimit(Resource::Nofile).current.and_then(|files| usize::try_from(files).ok());
         limits.connections = limits.connections.min(files.map_or(usize::MAX, |files| files / 2));
+        let lobby = Lobby::new(limits.connections.min(files.map_or(usize::MAX, |files| files / 8)));
         let (listener, address) = listen_on(listen).map_err(|error| BindError::ClientPort(listen, error))?;
         let admin =
             AdminSocket::bind(&admin_socket).map_err(|error| BindError::AdminSocket(admin_socket, error))?;
@@ -127,6 +133,7 @@ impl Gateway {
             public_address: None,
             relayed: None,
             port: Port::new(limits),
+            lobby,
         })
     }
 
@@ -169,13 +176,29 @@ impl Gateway {
             };
             Route::new(http, client)
         };
+        let seat = |(socket, from): (TcpStream, IpAddr)| {
+            let route = route(from, socket.local_addr().unwrap_or(self.address));
+            context.shared.roaming.clone().serve(Box::pin(serve_client(route, socket, self.tls.clone())))
+        };
+        let (places, mut lobby, mut tick) = (&context.shared.places, self.lobby, interval(REST));
+        tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let accepted = tokio::select! {
-                accepted = listener.accept() => accepted.map(|(socket, from)| {
-                    let route = route(from.ip(), socket.local_addr().unwrap_or(self.address));
-                    let connection = Box::pin(serve_client(route, socket, self.tls.clone()));
-                    connections.spawn(context.shared.roaming.clone().serve(connection));
+                accepted = listener.accept(), if lobby.has_room() => accepted.map(|(socket, from)| {
+                    if lobby.is_empty() && places.are_offered() {
+                        connections.spawn(seat((socket, from.ip())));
+                    } else {
+                        lobby.join(socket, from.ip());
+                    }
                 }),
+                () = async {}, if !lobby.is_empty() && places.are_offered() => {
+                    lobby.take().map(|newcomer| connections.spawn(seat(newcomer)));
+                    Ok(())
+                }
+                _ = tick.tick(), if !lobby.is_empty() => {
+                    lobby.sweep();
+                    continue;
+                }
                 Some((socket, client)) = async { self.relayed.as_mut()?.recv().await } => {
                     let route = route(client, self.address);
                     connections.spawn(async move { route.http.place.hold(serve_http(route.clone(), socket)).await });
@@ -188,9 +211,6 @@ impl Gateway {
                 // Most likely the process is out of file descriptors, and trying again at once would spin.
                 tracing::warn!("cannot accept a client: {error}");
                 sleep(Duration::from_millis(100)).await;
-            }
-            if let Some(rest) = context.shared.places.take_rest() {
-                sleep(rest).await;
             }
             // Connections that have been evicted close, and new ones are read, before many more are accepted.
             turns += 1;

@@ -99,6 +99,7 @@ pub(crate) async fn serve(
                     Ok(0) | Err(_) => return,
                     Ok(count) => input.lines(count, |line| stream.handle(line)),
                 };
+                place.note_unfinished(input.bytes.len());
                 stream.session.submit();
                 stream.count_refused();
                 if wants_pulse && !mem::replace(&mut is_pulse_due, true) {

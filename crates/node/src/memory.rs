@@ -34,6 +34,11 @@ impl Memory {
     pub fn untaken_bytes(self) -> usize {
         (self.budget_bytes / 16) as usize
     }
+
+    /// Requests that are partly read.
+    pub fn unfinished_bytes(self) -> usize {
+        (self.budget_bytes / 8) as usize
+    }
 }
 
 /// The least of the machine's memory and the limits of this process's groups and all their ancestors.

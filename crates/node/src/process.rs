@@ -149,6 +149,7 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
         tls: shared.certificate.as_ref().map(Certificate::server_config).transpose()?,
         limits: vatkeep_gateway::Limits {
             untaken_bytes: config.clients.untaken_bytes.min(config.memory().untaken_bytes()),
+            unfinished_bytes: config.clients.unfinished_bytes.min(config.memory().unfinished_bytes()),
             ..config.clients
         },
     })?

@@ -233,3 +233,24 @@ async fn a_call_that_came_whole_runs_though_its_client_hangs_up() {
         assert!(matches!(stage.input().await, vatkeep_gateway::Input::Cancel(gone) if gone == id));
     }
 }
+
+#[tokio::test]
+async fn unfinished_requests_past_their_memory_are_ended_and_hold_up_no_other() {
+    for head in [post(200_000, ""), UPGRADE.to_owned()] {
+        let mut stage = Stage::with(|config| config.limits.unfinished_bytes = 1 << 20);
+        let (ended, mut have_ended) = tokio::sync::mpsc::unbounded_channel();
+        for _ in 0..30 {
+            let (mut socket, ended) = (stranger(&stage, &head).await, ended.clone());
+            socket.write_all(&[b' '; 60_000]).await.unwrap();
+            tokio::spawn(async move { ended.send(socket.read(&mut [0]).await) });
+        }
+        for _ in 0..25 {
+            let read = timeout(Duration::from_secs(20), have_ended.recv()).await.expect("it is kept");
+            assert!(matches!(read, Some(Ok(0) | Err(_))));
+        }
+
+        let response = stage.http("POST URL/m", "", format!("[\"{}\"]", "x".repeat(1 << 20)).as_bytes());
+        stage.echo().await;
+        assert_eq!(response.await.unwrap().status, 200);
+    }
+}
