@@ -4,6 +4,7 @@
 //! so its refusal is in doubt for every request that could follow an earlier try.
 
 use std::{
+    collections::VecDeque,
     hash::BuildHasher,
     sync::{
         LazyLock,
@@ -12,19 +13,24 @@ use std::{
     time::Duration,
 };
 
-use foldhash::quality::FixedState;
+use foldhash::{HashMap, quality::FixedState};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 use vatkeep_api::{Code, Error};
 use vatkeep_kernel::load::{Level, Quota, Weight};
 
-use crate::{answer::Asked, port::Meter};
+use crate::{
+    answer::Asked,
+    port::{Charge, Meter},
+};
 
 /// What the metrics call such a refusal.
 pub(crate) const CAUSE: &str = "OverloadAtPort";
-/// How long a plain HTTP request waits for room, and how often it asks. A longer one only waits for its refusal.
+/// How long a plain HTTP request waits for room. A longer one only waits for its refusal.
 const HOLD: Duration = Duration::from_millis(700);
-const ASK_EVERY: Duration = Duration::from_millis(50);
 const HELD_BYTES: usize = 8 << 10;
 
 /// As much of a call or a look-up as admission needs.
@@ -60,6 +66,12 @@ impl<'a> Ask<'a> {
             rest = &after_value[1..];
         }
         Some((id, Self { asked: Asked::KeyedCall, method: method?, bytes: line.len() }))
+    }
+
+    fn flow(self, stream: u64) -> (u64, Weight) {
+        let is_keyed = self.asked == Asked::KeyedCall;
+        let weight = if is_keyed { Weight::of_change(self.bytes) } else { Weight::LOOK_UP };
+        (FixedState::default().hash_one((stream, is_keyed, self.method)), weight)
     }
 
     pub fn refusal(self) -> &'static Refusal {
@@ -98,6 +110,8 @@ struct State {
     level: Option<Level>,
     quota: Quota,
     has_refused: bool,
+    /// The plain HTTP requests that wait for room, by flow.
+    held: HashMap<u64, VecDeque<(Weight, oneshot::Sender<Charge>)>>,
 }
 
 impl Admission {
@@ -117,21 +131,30 @@ impl Admission {
         if level.is_none() {
             state.quota = Quota::default();
         }
+        state.wake_held(&self.untaken);
         std::mem::take(&mut state.has_refused)
     }
 
     /// Keeps a plain HTTP request that was not admitted, and gives it back if it finds room in time. Its connection asks
     /// nothing more meanwhile, whereas a refusal would cost half as much as a payment, and might only bring it back.
-    pub async fn hold<R>(&self, ask: Ask<'_>, mut request: Option<R>) -> Option<R> {
-        request.take_if(|_| ask.bytes > HELD_BYTES);
-        let until = Instant::now() + HOLD;
-        while Instant::now() < until {
-            sleep(ASK_EVERY).await;
-            if request.is_some() && self.admits(0, ask) {
-                return request;
-            }
+    /// The charge keeps its room until it is staged.
+    pub async fn hold<R>(&self, ask: Ask<'_>, request: R) -> Option<(R, Charge)> {
+        if ask.bytes > HELD_BYTES {
+            drop(request);
+            sleep(HOLD).await;
+            return None;
         }
-        None
+        let (waker, woken) = oneshot::channel();
+        {
+            let (state, (flow, weight)) = (&mut *self.state.lock(), ask.flow(0));
+            if state.level.is_none() {
+                return Some((request, self.untaken.charge(1)));
+            }
+            let line = state.held.entry(flow).or_default();
+            while line.pop_front_if(|(_, waker)| waker.is_closed()).is_some() {}
+            line.push_back((weight, waker));
+        }
+        Some((request, timeout(HOLD, woken).await.ok()?.ok()?))
     }
 
     /// `stream` is 0 for all of plain HTTP.
@@ -139,13 +162,33 @@ impl Admission {
         if !self.is_overloaded() {
             return true;
         }
-        let is_keyed = ask.asked == Asked::KeyedCall;
-        let weight = if is_keyed { Weight::of_change(ask.bytes) } else { Weight::LOOK_UP };
-        let flow = FixedState::default().hash_one((stream, is_keyed, ask.method));
-        let State { level: Some(level), quota, has_refused } = &mut *self.state.lock() else { return true };
-        let admits = quota.admits(*level, flow, weight);
-        level.waiting += u64::from(admits);
-        *has_refused |= !admits;
+        let (state, (flow, weight)) = (&mut *self.state.lock(), ask.flow(stream));
+        let admits = !(stream == 0 && state.held.contains_key(&flow)) && state.admits(flow, weight);
+        state.has_refused |= !admits;
         admits
+    }
+}
+
+impl State {
+    fn admits(&mut self, flow: u64, weight: Weight) -> bool {
+        let Some(level) = &mut self.level else { return true };
+        let admits = self.quota.admits(*level, flow, weight);
+        level.waiting += u64::from(admits);
+        admits
+    }
+
+    /// Lets in those that there is room for, each flow's in their order.
+    fn wake_held(&mut self, untaken: &Meter) {
+        let mut held = std::mem::take(&mut self.held);
+        held.retain(|flow, line| {
+            while let Some((_, waker)) =
+                line.pop_front_if(|(weight, waker)| waker.is_closed() || self.admits(*flow, *weight))
+            {
+                _ = waker.send(untaken.charge(1));
+            }
+            !line.is_empty()
+        });
+        self.has_refused |= !held.is_empty();
+        self.held = held;
     }
 }

@@ -247,16 +247,18 @@ impl Http {
         let waits = matches!(head.method, Method::POST | Method::GET | Method::HEAD);
         let mut session = Session::new(self.place.context.clone());
         let ask = Ask { asked: Asked::by(&request), method: method.unwrap_or_default().as_bytes(), bytes };
-        let mut request = Some(request);
-        if waits && !session.admits(ask) {
+        let (request, room) = if waits && !session.admits(ask) {
             // It need not reach the kernel now, so it may be given up with its client.
             staged.notify_one();
-            request = shared.admission.hold(ask, request).await;
-        }
-        let Some(request) = request else {
-            return Ok(Outcome::of(Err(ask.refusal().error.clone()), ask.asked));
+            match shared.admission.hold(ask, request).await {
+                Some((request, room)) => (request, Some(room)),
+                None => return Ok(Outcome::of(Err(ask.refusal().error.clone()), ask.asked)),
+            }
+        } else {
+            (request, None)
         };
         session.stage(0, request, head.headers.get("traceparent").and_then(|header| header.to_str().ok()))?;
+        drop(room);
         staged.notify_one();
         if let Some(wait) = wait.filter(|_| waits) {
             if let Ok((_, outcome)) = timeout(wait, session.next()).await {

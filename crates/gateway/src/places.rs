@@ -31,6 +31,8 @@ const STRANGERS_SHARE: usize = 4;
 /// all of the kernel's time. So the port rests after every so many, and newcomers wait in the [lobby](crate::lobby).
 const INTERRUPTED_PER_REST: u32 = 16;
 pub(crate) const REST: Duration = Duration::from_millis(32);
+/// An overloaded kernel gains nothing by serving one client in place of another.
+const OVERLOADED_REST: Duration = Duration::from_millis(320);
 /// A client is active while it waits for an answer, and for this long afterwards.
 const ACTIVE_MS: u64 = 500;
 
@@ -181,7 +183,8 @@ impl Place {
                 || places.now_ms() < evicted.used_at_ms.load(Relaxed) + ACTIVE_MS;
             table.interrupted += u32::from(is_active && evicted.is_client.load(Relaxed));
             if table.interrupted == INTERRUPTED_PER_REST {
-                (table.interrupted, table.rests_until) = (0, Some(Instant::now() + REST));
+                let rest = if context.shared.admission.is_overloaded() { OVERLOADED_REST } else { REST };
+                (table.interrupted, table.rests_until) = (0, Some(Instant::now() + rest));
             }
         }
         table.strangers.insert(source, number, seat.clone());

@@ -123,7 +123,7 @@ fn a_source_with_costly_steps_gets_no_more_time_than_any_other() {
 #[test]
 fn a_queue_of_batches_is_behind_as_one_of_their_calls_would_be_and_a_queue_of_long_steps_is_not() {
     let judged = |step_ns, map_writes| {
-        let rig = Rig { extra_calls: extra_calls(map_writes), ..Rig::default() };
+        let rig = Rig { extra_calls: extra_calls(0, map_writes), ..Rig::default() };
         let mut rig = rig.with(Source::Clients, 0).with_cost(LIVE_PEER, live(20), step_ns);
         (rig.percent_for(LIVE_PEER), rig.lanes.is_behind())
     };
