@@ -98,14 +98,17 @@ impl Owner {
     }
 }
 
+pub type Item<'a> = ItemOf<'a, Share>;
+
+/// With its share in some form.
 #[derive(Serialize, Deserialize)]
-pub enum Item<'a> {
+pub enum ItemOf<'a, S> {
     /// Holds all of the share's legs, or none. The timeout only sets an alarm. It `is_firm` if no other ledger is likely to
     /// decline the try, and only then may it take most of what a limit has left. For a deal that the ledger holds already, it
     /// asks whether that hold stands.
     Reserve {
         number: u64,
-        share: Share,
+        share: S,
         timeout_ms: Option<u64>,
         is_firm: bool,
         /// If funds or a mandate's limit are short, it is refused, and not declined.
@@ -118,7 +121,7 @@ pub enum Item<'a> {
         number: u64,
         end: End,
         tag: [u8; 8],
-        share: Option<Share>,
+        share: Option<S>,
         #[serde(with = "serde_bytes")]
         note: &'a [u8],
     },

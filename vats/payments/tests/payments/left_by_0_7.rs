@@ -185,7 +185,7 @@ fn what_0_7_counted_at_a_split_off_ledgers_member_is_moved_once_both_vats_are_up
     let world = sandboxed();
     let scheme = old_scheme_with(&world, ESCROW);
     crate::splits::split_north(&scheme);
-    (0..60).for_each(|nth| _ = scheme.pay(1, &format!("rent {nth}"), "di@north", 2));
+    (0..60).for_each(|nth| scheme.pay(1, &format!("rent {nth}"), "di@north", 2));
     scheme.pay(1, "gas", "ann@north", 7);
     upgrade(&scheme, HUB);
     scheme.pay(1, "late", "di@north", 5);

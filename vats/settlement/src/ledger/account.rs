@@ -3,10 +3,11 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::Controls;
+use super::{Controls, staged::Staged};
 use crate::{Cause, Decision, cause::Reason, is_default, wire::Move};
 
 #[record(compact)]
+#[derive(Clone)]
 pub(super) struct Account {
     balance: i64,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -17,6 +18,54 @@ pub(super) struct Account {
     pub unlimited: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controls: Option<Controls>,
+}
+
+/// Every account. Those of one message are staged.
+#[section]
+#[derive(Default)]
+pub(super) struct AccountRows {
+    #[map(name = "accounts")]
+    rows: Map<u64, Account>,
+    #[serde(skip)]
+    staged: Staged<u64, Account>,
+}
+
+impl AccountRows {
+    pub fn stage(&mut self, numbers: Vec<u64>) {
+        self.staged = Staged::read(&self.rows, numbers);
+    }
+
+    pub fn write_staged(&mut self) {
+        self.staged.write(&mut self.rows);
+    }
+
+    pub fn prefetch(&self, numbers: impl Iterator<Item = u64>) {
+        if self.staged.is_empty() {
+            self.rows.prefetch(numbers);
+        }
+    }
+
+    pub fn get(&self, number: &u64) -> Option<Account> {
+        self.staged.get(&self.rows, number)
+    }
+
+    /// No message opens one.
+    pub fn contains(&self, number: &u64) -> bool {
+        self.rows.contains(number)
+    }
+
+    pub fn insert(&mut self, number: &u64, account: Account) {
+        self.staged.set(&mut self.rows, number, Some(account));
+    }
+
+    #[inline]
+    pub fn update<R>(&mut self, number: &u64, change: impl FnOnce(&mut Account) -> R) -> Option<R> {
+        self.staged.update(&mut self.rows, number, change)
+    }
+
+    pub fn iter_after(&self, number: Option<&u64>) -> impl Iterator<Item = (u64, Account)> {
+        self.rows.iter_after(number)
+    }
 }
 
 type CountedAt = Map<u64, Moment>;

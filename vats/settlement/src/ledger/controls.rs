@@ -165,7 +165,7 @@ impl Ledger {
             }
         }
         account.controls = Some(controls);
-        self.accounts.insert(&number, &account);
+        self.accounts.insert(&number, account);
         Ok(())
     }
 }

@@ -227,7 +227,8 @@ impl Ledger {
             Some(gap) if gap.history == history => gap,
             Some(gap) => Gap { until, history, began, ..gap },
             None => {
-                let last_line = self.feed.time_before_restore(&self.statement).filter(|at| *at <= now());
+                let last_line =
+                    self.feed.time_before_restore(&self.lines.reading()).filter(|at| *at <= now());
                 let since = last_line.max(stored).unwrap_or_default().max(self.dating.earliest_date());
                 Gap { since, until, history, began }
             }
@@ -248,7 +249,9 @@ impl Ledger {
     pub(super) fn mark_recovered(&mut self, after: u64, dated: Dated) {
         for number in after + 1..=self.feed.last() {
             let recovered = Some(self.recovered(dated));
-            self.statement.update(&number, |line| (line.dated, line.recovered) = (Some(dated.at), recovered));
+            self.lines
+                .apart
+                .update(&number, |line| (line.dated, line.recovered) = (Some(dated.at), recovered));
         }
     }
 

@@ -1,7 +1,13 @@
 //! Deleting the tries that ended [long enough](crate::retention) ago, with the keys of their dated IDs.
+//!
+//! A *pass* goes through every connection's tries that are apart, and then through their batches. A batch goes as a whole.
 
-use super::{Act, Ledger, keys::Key};
-use crate::{SLICE_ROWS, party::Role};
+use super::{Act, Ledger, TryName, keys::Key, share::PackedShare};
+use crate::party::Role;
+
+/// The legs that one call deals with. A row counts for at least so many.
+const SLICE_LEGS: usize = 1000;
+const ROW_LEGS: usize = 5;
 
 impl Ledger {
     pub(super) fn read_clocks(&mut self) {
@@ -11,7 +17,7 @@ impl Ledger {
         }
     }
 
-    /// Goes on through the connections. Returns whether it has come to the end of them.
+    /// Goes on with the pass. Returns whether it has come to its end.
     pub(super) fn forget_slice(&mut self) -> bool {
         if !self.is_whole() {
             return true;
@@ -19,33 +25,48 @@ impl Ledger {
         if !self.keys.items_floor.contains(&0) {
             self.keys.items_floor.insert(&0, &self.retention.floor);
         }
-        let (horizon, mut room) = (self.retention.horizon(&mut self.clocks), 2 * SLICE_ROWS);
-        while room > 0 {
-            let Some((name, ended)) = self.tries.next_ended((self.swept + 1, 0)) else {
-                self.swept = 0;
-                return true;
-            };
-            let share = &ended.share;
-            room = room.saturating_sub(share.moves.len());
-            if ended.at > horizon {
-                self.swept = name.0;
+        let (horizon, mut room, mut dated) =
+            (self.retention.horizon(&mut self.clocks), SLICE_LEGS, Vec::new());
+        let (mut is_at_batches, mut from) = self.tries.swept.get(&0).unwrap_or_default();
+        let mut is_done = false;
+        while room > 0 && !is_done {
+            let next = self.tries.forget_next((self.swept + 1, from), is_at_batches, horizon);
+            let Some(((connection, last), shares)) = next else {
+                (is_done, is_at_batches, self.swept, from) = (is_at_batches, !is_at_batches, 0, 0);
                 continue;
-            }
-            if self.retention.forget(&share.id, horizon) {
-                for it in share.debits() {
-                    if self.keys.awaited_ids.remove(&(it.account, share.id.to_string())).is_some() {
-                        self.log(&Act::EndAwait(it.account, share.id.to_string()));
-                    }
-                    if [Some(Key::Try(name)), Some(Key::Refunded)]
-                        .contains(&self.key_of(&share.id, it.account))
-                    {
-                        self.free_key(&share.id, it.account);
-                        self.forget_item(&share.id, it.account);
-                    }
-                }
-            }
-            self.tries.forget(name, ended);
+            };
+            (self.swept, from) = if shares.is_empty() { (connection, 0) } else { (connection - 1, last) };
+            room = room.saturating_sub(ROW_LEGS.max(shares.iter().map(|(_, share)| share.moves.len()).sum()));
+            let has_keys = |(_, share): &(_, PackedShare)| self.retention.forget(&share.id, horizon);
+            dated.extend(
+                shares.into_iter().filter(has_keys).map(|(number, share)| ((connection, number), share)),
+            );
         }
-        false
+        self.tries.swept.insert(&0, &(is_at_batches, from));
+        if !dated.is_empty() {
+            self.forget_keys(&dated);
+        }
+        is_done
+    }
+
+    fn forget_keys(&mut self, tries: &[(TryName, PackedShare)]) {
+        let debits =
+            || tries.iter().flat_map(|(name, share)| share.debits().map(|it| (*name, &share.id, it.account)));
+        self.keys.stage(debits().map(|(_, id, account)| self.key_name(id, account)).collect());
+        let is_usual = self.keys.has_only_usual();
+        for (name, id, account) in debits() {
+            if !is_usual && self.keys.awaited_ids.remove(&(account, id.to_string())).is_some() {
+                self.log(&Act::EndAwait(account, id.to_string()));
+            }
+            if [Some(Key::Try(name)), Some(Key::Refunded)].contains(&self.key_of(id, account)) {
+                if is_usual {
+                    self.remove_key(id, account)
+                } else {
+                    self.free_key(id, account)
+                }
+                self.forget_item(id, account);
+            }
+        }
+        self.keys.write_staged();
     }
 }

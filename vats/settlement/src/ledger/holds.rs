@@ -53,7 +53,8 @@ impl Ledger {
 
     pub(super) fn list_unended(&self, after: Option<TryName>) -> Page<Unended, TryName> {
         let holds = self.tries.holds_from(after.unwrap_or_default()).filter(|(name, _)| Some(*name) != after);
-        Page::of(holds, Some(SLICE_ROWS), |_, Held { share, .. }| {
+        Page::of(holds, Some(SLICE_ROWS), |_, held| {
+            let share = held.share.whole();
             let &Move { account, amount, .. } = share.debits().next().filter(|_| share.leg_count == 2)?;
             let (id, amount) = (share.id.into(), amount.checked_neg()?);
             Some(Unended { id, account, payee: share.payee?, amount, reference: share.reference })
@@ -68,7 +69,7 @@ impl Ledger {
         let connection = self.connections.get(&self.connections.tie_of(name.0));
         let escrow = connection.and_then(|it| self.connections.escrow_name(it.escrow));
         let escrow_lost = self.recovery.is_orphaned(name.0);
-        let (id, legs) = (String::from(share.id), Some(share.leg_count));
+        let (legs, id) = (Some(share.whole().leg_count), String::from(share.id));
         (first..).zip(share.moves).map(move |(hold, Move { leg, account, amount })| {
             let (id, escrow) = (id.clone(), escrow.clone());
             OpenHold { hold, id, leg, account, amount, since, escrow, escrow_lost, legs }

@@ -45,7 +45,9 @@ pub(super) async fn locate(this: Ref<Ledger>, name: &str, escrow: Option<&str>, 
     let answers = this.read(|ledger| {
         let escrow = match escrow {
             Some(escrow) => ledger.connections.escrow_number(escrow),
-            None => ledger.statement.get(&line).map(|it| it.escrow).filter(|it| *it > 0),
+            None => {
+                ledger.lines.reading().lines_from(line, 1).next().map(|it| it.escrow).filter(|it| *it > 0)
+            }
         };
         // One that was replaced can no longer say what it meant.
         let is_known = escrow.is_some() || !ledger.connections.has_replaced_one();

@@ -7,12 +7,12 @@
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
-use super::{EscrowNo, Ledger, TryName};
+use super::{EscrowNo, Ledger, TryName, staged::Staged};
 use crate::{
     Cause,
     cause::Reason,
     id::{Id, IdKey},
-    packing::{pack, unpack},
+    packing::{append, unpack},
     wire::{Objection, Owner},
 };
 
@@ -37,6 +37,8 @@ pub(super) struct Keys {
     /// The IDs that each account has paid, has on hold, or has had refunded.
     #[map(name = "keys")]
     rows: Map<KeyName, Bytes>,
+    #[serde(skip)]
+    staged: Staged<KeyName, Bytes>,
     /// Keys that a book has refunded while a hold from the backup had them.
     #[map(name = "refunded_later")]
     refunded_later: Map<KeyName, ()>,
@@ -52,6 +54,19 @@ pub(super) struct Keys {
 }
 
 impl Keys {
+    pub fn stage(&mut self, names: Vec<KeyName>) {
+        self.staged = Staged::read(&self.rows, names);
+    }
+
+    pub fn write_staged(&mut self) {
+        self.staged.write(&mut self.rows);
+    }
+
+    /// Whether none is awaited, or is to be refunded once it is free.
+    pub fn has_only_usual(&self) -> bool {
+        self.awaited_ids.iter().next().is_none() && self.refunded_later.iter().next().is_none()
+    }
+
     /// The last and the first place of the file's next run of forgotten items.
     fn run_from(&self, name: (KeyName, u32)) -> Option<(u32, u32)> {
         let ((file, last), first) = self.forgotten_items.iter_from(&name).next()?;
@@ -60,12 +75,12 @@ impl Keys {
 }
 
 impl Ledger {
-    fn key_name(&self, id: &Id, account: u64) -> KeyName {
+    pub(super) fn key_name(&self, id: &Id, account: u64) -> KeyName {
         (id.payers_key(self.counts.salt), account)
     }
 
     pub(super) fn key_of(&self, id: &Id, account: u64) -> Option<Key> {
-        self.keys.rows.get(&self.key_name(id, account)).map(|row| unpack(&row))
+        self.keys.staged.get(&self.keys.rows, &self.key_name(id, account)).map(|row| unpack(&row))
     }
 
     /// Objects unless the key is free. The marks of the escrow `except` do not count. A try `is_deal` if it waits for a `when`.
@@ -145,7 +160,9 @@ impl Ledger {
     }
 
     pub(super) fn take_key(&mut self, id: &Id, account: u64, key: Key, is_deal: bool) {
-        self.keys.rows.insert(&self.key_name(id, account), &pack(&key));
+        let (name, mut row) = (self.key_name(id, account), Vec::with_capacity(16));
+        append(&mut row, &key);
+        self.keys.staged.set(&mut self.keys.rows, &name, Some(row.into()));
         if is_deal
             && self.predates_keys()
             && let Some(deal) = id.as_earlier_deal()
@@ -172,7 +189,12 @@ impl Ledger {
         let name = self.key_name(id, account);
         match self.keys.refunded_later.remove(&name) {
             Some(()) => self.take_key(id, account, Key::Refunded, false),
-            None => _ = self.keys.rows.remove(&name),
+            None => self.remove_key(id, account),
         }
+    }
+
+    pub(super) fn remove_key(&mut self, id: &Id, account: u64) {
+        let name = self.key_name(id, account);
+        self.keys.staged.set(&mut self.keys.rows, &name, None);
     }
 }

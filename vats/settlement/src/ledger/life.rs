@@ -7,12 +7,14 @@ use super::{
     IS_CLOSED, Ledger,
     keys::Key,
     migrate::STILL_READING,
+    records::Held,
+    share::PackedShare,
     tries::{Session, no_account},
 };
 use crate::{
     Cause,
     cause::Reason,
-    wire::{End, Move, Objection, Owner, Share},
+    wire::{End, Move, Objection, Owner},
 };
 
 /// A share for which the ledger has no hold.
@@ -20,7 +22,7 @@ struct Unheld<'a> {
     ledger: &'a mut Ledger,
     session: &'a mut Session,
     number: u64,
-    share: &'a Share,
+    share: &'a PackedShare,
     is_deal: bool,
     is_firm: bool,
     may_wait: bool,
@@ -104,7 +106,7 @@ impl Ledger {
         &mut self,
         session: &mut Session,
         number: u64,
-        share: Share,
+        share: PackedShare,
         timeout_ms: Option<u64>,
         is_firm: bool,
         may_wait: bool,
@@ -129,7 +131,7 @@ impl Ledger {
                     self.put_off_vote(name, timeout_ms);
                 }
             }
-            Some(Effect::Decline) => self.keep_refund(name, share, None),
+            Some(Effect::Decline) => self.keep_refund(session, number, share, None),
             other => assert!(other.is_none(), "a reserve only holds or declines"),
         }
         answer
@@ -142,7 +144,7 @@ impl Ledger {
         match effect {
             Some(Effect::Agree) => _ = self.tries.unscreened.remove(&name),
             Some(Effect::DeclineHold) => {
-                let held = self.tries.hold(name).expect("the ledger holds it");
+                let held = self.tries.take_hold(name, None).expect("the ledger holds it");
                 let moves = held.share.moves.clone();
                 self.end_hold_of(session, number, held, End::Refunded, None);
                 self.review_funds(&moves);
@@ -152,16 +154,17 @@ impl Ledger {
         answer
     }
 
+    /// It is given the try's hold, if one could be taken.
     pub(super) fn end_try(
         &mut self,
         session: &mut Session,
         number: u64,
+        held: Option<Held>,
         end: End,
         tag: [u8; 8],
-        share: Option<Share>,
+        share: Option<PackedShare>,
     ) -> Result<(), Objection> {
         let name = (session.connection.number, number);
-        let held = self.tries.hold(name);
         let record = if held.is_some() { Record::Held } else { self.tries.ended_record(name) };
         let is_pruned = record == Record::Nothing && self.tries.is_forgotten(name);
         let mut unheld = share.as_ref().map(|share| Unheld {
@@ -178,7 +181,7 @@ impl Ledger {
             (Some(Effect::End(end)), Some(held), _) => {
                 self.end_hold_of(session, number, held, end, Some(tag))
             }
-            (Some(Effect::Refund), None, Some(share)) => self.keep_refund(name, share, Some(tag)),
+            (Some(Effect::Refund), None, Some(share)) => self.keep_refund(session, number, share, Some(tag)),
             (effect, held, _) => assert!(effect.is_none() && held.is_none(), "an end leaves no hold"),
         }
         answer

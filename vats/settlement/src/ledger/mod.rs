@@ -4,15 +4,18 @@
 //! Every change to a balance is one entry in the statement.
 
 mod account;
+mod batch;
 mod connections;
 mod controls;
 mod dates;
 mod door;
+mod exchange;
 mod forget;
 mod holds;
 mod inquiries;
 mod keys;
 mod life;
+mod lines;
 mod mandate;
 mod members;
 mod migrate;
@@ -23,11 +26,13 @@ mod recount;
 mod recovery;
 mod room;
 mod screening;
+mod share;
+mod staged;
 mod statement;
 mod tries;
 
-use account::Account;
 pub use account::Balance;
+use account::{Account, AccountRows};
 use connections::Connections;
 use controls::Control;
 pub use controls::{AccountControls, Controls, Freeze, Limits};
@@ -37,6 +42,7 @@ pub use door::{Door, DoorCalls, Welcome};
 pub use holds::OpenHold;
 pub use inquiries::IdState;
 use keys::Keys;
+use lines::Lines;
 use mandate::Mandates;
 pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use members::Acceptance;
@@ -74,8 +80,12 @@ type EscrowNo = u32;
 #[object(version = 2, from = LedgerV1, compact)]
 #[derive(Default)]
 pub struct Ledger {
-    accounts: Map<u64, Account>,
-    statement: Map<u64, Change>,
+    #[section]
+    #[serde(skip)]
+    accounts: AccountRows,
+    #[section]
+    #[serde(skip)]
+    lines: Lines,
     resolutions: Map<u64, HoldResolution>,
     #[section]
     #[serde(skip)]
@@ -283,7 +293,7 @@ impl Ledger {
         let before = self.counts.opened;
         for account in accounts {
             if !self.accounts.contains(&account) {
-                self.accounts.insert(&account, &Account::open(balance, unlimited));
+                self.accounts.insert(&account, Account::open(balance, unlimited));
                 self.enter(Change { account, amount: balance, balance, dated, ..Change::default() });
                 self.counts.opened += 1;
             }
@@ -352,20 +362,14 @@ impl Ledger {
     /// Deletes the oldest entries, up to the one that a page's `next` names. Their legs still cannot be applied again.
     pub fn prune(&mut self, through: Cursor) -> Result<Pruned> {
         self.check_marked()?;
-        let (pruned, wanted) = (self.feed.pruned(), self.feed.start(&self.statement, Some(&through))?);
+        let (pruned, wanted) = (self.feed.pruned(), self.feed.start(&self.lines.reading(), Some(&through))?);
         if let Some(answer) = self.party().read(|party| party.put_off_pruning(pruned, wanted))? {
             return Ok(answer);
         }
-        let (mut feed, mut statement) = (std::mem::take(&mut self.feed), std::mem::take(&mut self.statement));
-        let pruned = feed.prune(&mut statement, &through, |number, change| {
-            self.keep_terms(number, &change);
-            self.put_back.note_pruned(number, &change);
-            Ok(())
-        });
-        (self.feed, self.statement) = (feed, statement);
-        let (pruned, horizon) = (pruned?, self.retention.horizon(&mut self.clocks));
+        self.prune_lines(wanted);
+        let (through, horizon) = (self.feed.pruned(), self.retention.horizon(&mut self.clocks));
         let is_forgotten = self.forget_slice();
-        Ok(Pruned { done: party::strike_slice(self, horizon)? && is_forgotten && pruned.done, ..pruned })
+        Ok(Pruned { through, done: party::strike_slice(self, horizon)? && is_forgotten && through >= wanted })
     }
 
     /// Sets how long after a try's end `prune` keeps its terms, and its ID if that is dated.
@@ -762,14 +766,5 @@ impl Ledger {
 
     fn account(&self, number: u64) -> Result<Account> {
         self.accounts.get(&number).ok_or_else(|| format!("there is no account {number}").into())
-    }
-
-    fn enter(&mut self, change: Change) -> u64 {
-        self.read_clocks();
-        self.counts.total += i128::from(change.amount);
-        let (time, recovered) = (self.take_line_time(), self.mark_if_closed(&change));
-        let at = self.feed.advance(time, 1);
-        self.statement.insert(&self.feed.last(), &Change { at, recovered, ..change });
-        self.feed.last()
     }
 }

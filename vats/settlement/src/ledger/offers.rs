@@ -5,12 +5,12 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Ledger, TryName};
+use super::{Ledger, TryName, share::PackedShare};
 use crate::{
     Cause, Decision,
     cause::Reason,
     id::Id,
-    wire::{MAX_LEGS, Move, Objection, Share},
+    wire::{MAX_LEGS, Move, Objection},
 };
 
 impl Ledger {
@@ -23,7 +23,7 @@ impl Ledger {
 
     /// Turns an offer back if it is not its turn. One that an account's controls decline takes nothing, so it goes on.
     #[cold]
-    pub(super) fn check_turn(&self, share: &Share) -> Result<(), Objection> {
+    pub(super) fn check_turn(&self, share: &PackedShare) -> Result<(), Objection> {
         for &Move { leg, account, amount } in share.debits() {
             let refuse = |cause, why: &str| Err(Objection::Refused(Reason::new(cause, why).at(leg)));
             if self.tries.offers_resumed_in.get(&0).is_some_and(|it| it != incarnation()) {
@@ -44,7 +44,7 @@ impl Ledger {
     }
 
     #[cold]
-    pub(super) fn note_offer(&mut self, name: TryName, share: &Share) {
+    pub(super) fn note_offer(&mut self, name: TryName, share: &PackedShare) {
         self.has_rare_rows = true;
         for it in share.debits() {
             let key = (it.account, name);
@@ -54,7 +54,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn forget_offer(&mut self, name: TryName, share: &Share) {
+    pub(super) fn forget_offer(&mut self, name: TryName, share: &PackedShare) {
         if self.has_rare_rows {
             share.debits().for_each(|it| _ = self.tries.offers.remove(&(it.account, name)));
         }
@@ -62,7 +62,7 @@ impl Ledger {
 
     /// Whether the accounts would take a share that they have declined, but for offers.
     #[cold]
-    pub(super) fn is_behind_offers(&self, share: &Share) -> bool {
+    pub(super) fn is_behind_offers(&self, share: &PackedShare) -> bool {
         if !self.has_rare_rows {
             return false;
         }

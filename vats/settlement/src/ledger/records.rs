@@ -1,38 +1,46 @@
-//! What a ledger has of each try, and the rows in which it keeps that.
+//! What a ledger has of each try. That is in the rows of its [batch](super::batch), or else *apart*, in a row of its own.
+//!
+//! Nothing outside this file can tell which. The batches that a message changes are *in hand* until its end, and every look-up
+//! of a single try sees them.
 
-use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::Record;
 
-use super::{ConnectionNo, screening::Unscreened};
+use super::{
+    ConnectionNo,
+    batch::{Batch, Ends, MOST_SHARE_BYTES, Shares, Tip},
+    screening::Unscreened,
+    share::PackedShare,
+};
 use crate::{
-    packing::{append, pack, unpack},
+    packing::{append, unpack},
     resync::Dated,
-    wire::{End, Share},
+    wire::{DEAL_FACT, End, Share},
 };
 
 pub(super) type TryName = (ConnectionNo, u64);
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Held {
-    pub share: Share,
+    pub share: PackedShare,
     pub since: Time,
     /// The number of its first leg among the ledger's holds.
     pub first: u64,
     /// The first of the holds with which it shares an alarm.
     pub group: Option<u64>,
     pub mandate: Option<String>,
+    /// Which of the batches in hand has it, and where.
+    pub place: Option<(usize, usize)>,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Ended {
-    pub share: Share,
+    pub share: PackedShare,
     pub end: End,
     /// Shows its escrow that the end is its own. A try that the ledger declined has none.
     pub tag: Option<[u8; 8]>,
     pub at: Time,
-    /// Its first end, if a book has put it back or the clock had been set back. That follows the rest in its row.
-    #[serde(skip)]
+    /// Its first end, if a book has put it back or the clock had been set back.
     pub dated: Option<Dated>,
 }
 
@@ -41,26 +49,61 @@ pub(super) enum Kept {
     Ended(Ended),
 }
 
+fn row_of(share: &PackedShare, rest: &impl serde::Serialize) -> Bytes {
+    let mut row = Vec::with_capacity(share.bytes().len() + 64);
+    row.extend_from_slice(share.bytes());
+    append(&mut row, rest);
+    row.into()
+}
+
+impl Held {
+    fn from_row(mut row: &[u8]) -> Self {
+        let share = PackedShare::take_stored(&mut row);
+        let (since, first, group, mandate) = unpack(row);
+        Self { share, since, first, group, mandate, place: None }
+    }
+
+    fn to_row(&self) -> Bytes {
+        row_of(&self.share, &(self.since, self.first, self.group, &self.mandate))
+    }
+}
+
 impl Ended {
     pub fn first_ended(&self) -> Dated {
         self.dated.unwrap_or(self.at.into())
     }
 
-    fn from_row(row: &[u8]) -> Self {
-        let (ended, rest) = postcard::take_from_bytes(row).expect("this vat packed it");
+    fn from_row(mut row: &[u8]) -> Self {
+        let share = PackedShare::take_stored(&mut row);
+        let ((end, tag, at), rest) = postcard::take_from_bytes(row).expect("this vat packed it");
         let dated = (!rest.is_empty()).then(|| {
             // Version 0.7 did not say whether it is exact.
             let (dated, rest) = postcard::take_from_bytes(rest).expect("this vat packed it");
             Dated { is_exact: !rest.is_empty() && unpack(rest), ..dated }
         });
-        Self { dated, ..ended }
+        Self { share, end, tag, at, dated }
     }
 
     fn to_row(&self) -> Bytes {
-        let mut row = pack(self);
+        let mut row = row_of(&self.share, &(self.end, self.tag, self.at));
         self.dated.inspect(|dated| append(&mut row, &(dated, dated.is_exact)));
         row
     }
+}
+
+struct InHand {
+    batch: Batch,
+    /// How many of its tries had ended when it was read, unless it is new.
+    stored: Option<u8>,
+}
+
+/// What a crank has read of one connection's batches.
+struct Hand {
+    connection: ConnectionNo,
+    tip: Tip,
+    batches: Vec<InHand>,
+    /// The newest of those that are new.
+    growing: Option<usize>,
 }
 
 #[section]
@@ -70,12 +113,29 @@ pub(super) struct Tries {
     held: Map<TryName, Bytes>,
     #[map(name = "ended")]
     ended: Map<TryName, Bytes>,
+    /// By their last tries.
+    #[map(name = "batches")]
+    batches: Map<TryName, Shares>,
+    /// The key has how many have ended, so that each end removes a row. A full disk takes no other crank.
+    #[map(name = "open_batches")]
+    open_batches: Map<(TryName, u8), Ends>,
+    #[map(name = "closed_batches")]
+    closed_batches: Map<TryName, Ends>,
+    #[map(name = "tips")]
+    tips: Map<ConnectionNo, Tip>,
+    #[serde(skip)]
+    hand: Option<Box<Hand>>,
+    #[serde(skip)]
+    is_in_message: bool,
     /// The rows that it had as a deal's witness, without their terms, once those are pruned.
     #[map(name = "deal_facts")]
     deal_facts: Map<TryName, Bytes>,
     /// The latest try of each connection whose end has been deleted.
     #[map(name = "forgotten")]
     forgotten: Map<ConnectionNo, u64>,
+    /// One row: whether the present [pass](super::forget) has come to the batches, and to which try of its connection.
+    #[map(name = "swept_to")]
+    pub swept: Map<u8, (bool, u64)>,
     #[map(name = "unscreened")]
     pub unscreened: Map<TryName, Unscreened>,
     /// What each [offer](super::offers) holds, by account and try.
@@ -92,21 +152,92 @@ pub(super) struct Tries {
     pub rivals: Map<TryName, TryName>,
 }
 
-fn rows_of(rows: &Map<TryName, Bytes>, from: TryName) -> impl Iterator<Item = (u64, Bytes)> {
+fn rows_of<V: vatkeep_sdk::Stored>(rows: &Map<TryName, V>, from: TryName) -> impl Iterator<Item = (u64, V)> {
     rows.iter_from(&from).map_while(move |(name, row)| (name.0 == from.0).then_some((name.1, row)))
 }
 
+/// Each is in the order of its keys.
+fn merge<K: Ord, V>(
+    one: impl Iterator<Item = (K, V)>,
+    other: impl Iterator<Item = (K, V)>,
+) -> impl Iterator<Item = (K, V)> {
+    let (mut one, mut other) = (one.peekable(), other.peekable());
+    std::iter::from_fn(move || {
+        one.next_if(|it| other.peek().is_none_or(|next| it.0 < next.0)).or_else(|| other.next())
+    })
+}
+
+const WHOLE: &str = "a batch has both its rows";
+
+/// Finding a batch.
+impl Tries {
+    fn hand_of(&self, connection: ConnectionNo) -> Option<&Hand> {
+        self.hand.as_deref().filter(|hand| hand.connection == connection)
+    }
+
+    fn tip(&self, connection: ConnectionNo) -> Cow<'_, Tip> {
+        let stored = || Cow::Owned(self.tips.get(&connection).unwrap_or_default());
+        self.hand_of(connection).map_or_else(stored, |hand| Cow::Borrowed(&hand.tip))
+    }
+
+    /// The batch in hand whose numbers span this one, and its place there.
+    #[inline]
+    fn in_hand(&self, (connection, number): TryName) -> Option<(usize, &Batch)> {
+        let hand = self.hand_of(connection).filter(|hand| number <= hand.tip.last)?;
+        let batches = hand.batches.iter().map(|it| &it.batch).enumerate();
+        batches.rev().find(|(_, batch)| (batch.number(0)..=batch.last()).contains(&number))
+    }
+
+    /// For a try that no batch in hand spans: the open one that has it.
+    fn read_open(&self, name @ (connection, number): TryName) -> Option<Batch> {
+        let tip = self.tip(connection);
+        let (last, ends) = match tip.find(number) {
+            Some((last, ended)) => (last, self.open_batches.get(&((connection, last), ended)).expect(WHOLE)),
+            None if number > tip.unlisted => return None,
+            None => {
+                let next = self.open_batches.iter_from(&(name, 0)).next();
+                next.filter(|((its, _), _)| its.0 == connection).map(|((its, _), ends)| (its.1, ends))?
+            }
+        };
+        Some(Batch { shares: self.batches.get(&(connection, last)).expect(WHOLE), ends })
+            .filter(|it| it.place_of(number).is_some())
+    }
+
+    fn with_ends(&self, name: TryName, shares: Shares) -> Batch {
+        let open = || self.open_batches.iter_from(&(name, 0)).next().filter(|(key, _)| key.0 == name);
+        let ends = self.closed_batches.get(&name).or_else(|| open().map(|(_, ends)| ends)).expect(WHOLE);
+        Batch { shares, ends }
+    }
+
+    fn with_held<R>(&self, name: TryName, look: impl Fn(&Batch, usize) -> R) -> Option<R> {
+        let look = |batch: &Batch| {
+            batch.place_of(name.1).filter(|nth| batch.is_held(*nth)).map(|nth| look(batch, nth))
+        };
+        self.in_hand(name).map_or_else(|| look(&self.read_open(name)?), |(_, batch)| look(batch))
+    }
+
+    fn ended_in_batch(&self, name @ (connection, number): TryName) -> Option<Ended> {
+        let look = |batch: &Batch| batch.ended(batch.place_of(number)?);
+        if let Some((_, batch)) = self.in_hand(name) {
+            return look(batch);
+        }
+        let next = (number <= self.tip(connection).last).then(|| rows_of(&self.batches, name).next());
+        next.flatten().and_then(|(last, shares)| look(&self.with_ends((connection, last), shares)))
+    }
+}
+
+/// Looking tries up.
 impl Tries {
     pub fn is_held(&self, name: TryName) -> bool {
-        self.held.contains(&name)
+        self.held.contains(&name) || self.with_held(name, |_, _| ()).is_some()
     }
 
     pub fn hold(&self, name: TryName) -> Option<Held> {
-        self.held.get(&name).map(|row| unpack(&row))
+        self.held.get(&name).map(|row| Held::from_row(&row)).or_else(|| self.with_held(name, Batch::hold))
     }
 
     pub fn ended(&self, name: TryName) -> Option<Ended> {
-        self.ended.get(&name).map(|row| Ended::from_row(&row))
+        self.ended.get(&name).map(|row| Ended::from_row(&row)).or_else(|| self.ended_in_batch(name))
     }
 
     pub fn find(&self, name: TryName) -> Option<Kept> {
@@ -138,7 +269,15 @@ impl Tries {
 
     /// Of this connection and all later ones.
     pub fn holds_from(&self, from: TryName) -> impl Iterator<Item = (TryName, Held)> {
-        self.held.iter_from(&from).map(|(name, row)| (name, unpack(&row)))
+        assert!(self.hand.is_none(), "a listing sees no batch in hand");
+        let batched = self.open_batches.iter_from(&(from, 0)).flat_map(move |((name, _), ends)| {
+            let batch = Batch { shares: self.batches.get(&name).expect(WHOLE), ends };
+            (0..batch.len()).filter_map(move |nth| {
+                let its = (name.0, batch.number(nth));
+                (its >= from && batch.is_held(nth)).then(|| (its, batch.hold(nth)))
+            })
+        });
+        merge(self.held.iter_from(&from).map(|(name, row)| (name, Held::from_row(&row))), batched)
     }
 
     pub fn holds_of(&self, connection: ConnectionNo, from: u64) -> impl Iterator<Item = (TryName, Held)> {
@@ -147,18 +286,18 @@ impl Tries {
 
     /// One connection's, in order.
     pub fn all_from(&self, from: TryName) -> impl Iterator<Item = (u64, Kept)> {
-        let (mut holds, mut ends) =
-            (rows_of(&self.held, from).peekable(), rows_of(&self.ended, from).peekable());
-        std::iter::from_fn(move || {
-            let hold = holds.next_if(|(number, _)| ends.peek().is_none_or(|(next, _)| number < next));
-            let hold = hold.map(|(number, row)| (number, Kept::Held(unpack(&row))));
-            hold.or_else(|| ends.next().map(|(number, row)| (number, Kept::Ended(Ended::from_row(&row)))))
-        })
+        assert!(self.hand.is_none(), "a listing sees no batch in hand");
+        let holds = rows_of(&self.held, from).map(|(number, row)| (number, Kept::Held(Held::from_row(&row))));
+        let ends =
+            rows_of(&self.ended, from).map(|(number, row)| (number, Kept::Ended(Ended::from_row(&row))));
+        let batched = rows_of(&self.batches, from)
+            .flat_map(move |(last, shares)| self.with_ends((from.0, last), shares).into_tries(from.1));
+        merge(merge(holds, ends), batched)
     }
 
     /// A map is read only forwards, and to store this would cost every batch a write. So it is found by halving.
     pub fn last_try(&self, connection: ConnectionNo) -> u64 {
-        let mut last = self.last_forgotten(connection);
+        let mut last = self.last_forgotten(connection).max(self.tip(connection).last);
         for rows in [&self.ended, &self.held] {
             let (mut from, mut most) = (last.saturating_add(1), u64::MAX);
             while last < most {
@@ -171,33 +310,159 @@ impl Tries {
         }
         last
     }
+}
 
-    pub fn keep_hold(&mut self, name: TryName, held: Held) {
-        self.held.insert(&name, &pack(&held));
+/// Changing them. Outside a message each change is written at once.
+impl Tries {
+    pub fn begin_message(&mut self) {
+        self.is_in_message = true;
     }
 
-    /// For a try that it does not hold.
-    pub fn keep_end(&mut self, name: TryName, ended: Ended) {
-        self.ended.insert(&name, &ended.to_row());
+    pub fn end_message(&mut self) {
+        self.is_in_message = false;
+        let Some(mut hand) = self.hand.take() else { return };
+        let mut is_changed = false;
+        for InHand { batch, stored } in
+            hand.batches.iter().filter(|it| it.stored != Some(it.batch.ended_count()))
+        {
+            let (name, ended) = ((hand.connection, batch.last()), batch.ended_count());
+            match stored {
+                Some(stored) => _ = self.open_batches.remove(&(name, *stored)).expect(WHOLE),
+                None => self.batches.insert(&name, &batch.shares),
+            }
+            if usize::from(ended) < batch.len() {
+                self.open_batches.insert(&(name, ended), &batch.ends);
+            } else {
+                self.closed_batches.insert(&name, &batch.ends);
+            }
+            hand.tip.note(batch, stored.is_none());
+            is_changed = true;
+        }
+        if is_changed {
+            self.tips.insert(&hand.connection, &hand.tip);
+        }
     }
 
-    pub fn end_hold(&mut self, name: TryName, ended: Ended) {
-        self.held.remove(&name);
-        self.keep_end(name, ended);
+    /// For a message that will need it.
+    pub fn take_tip(&mut self, connection: ConnectionNo) {
+        self.hand(connection);
     }
 
-    /// The first that has ended, of this connection or a later one.
-    pub fn next_ended(&self, from: TryName) -> Option<(TryName, Ended)> {
-        self.ended.iter_from(&from).next().map(|(name, row)| (name, Ended::from_row(&row)))
+    #[inline]
+    fn hand(&mut self, connection: ConnectionNo) -> &mut Hand {
+        let hand = self.hand.get_or_insert_with(|| {
+            let tip = self.tips.get(&connection).unwrap_or_default();
+            Box::new(Hand { connection, tip, batches: Vec::new(), growing: None })
+        });
+        assert!(hand.connection == connection, "a message is about one connection");
+        hand
     }
 
-    pub fn forget(&mut self, name: TryName, ended: Ended) {
-        if ended.share.leg_count == 0 && ended.share.id.as_bytes() == crate::wire::DEAL_FACT.as_bytes() {
-            let at = ended.first_ended().at;
-            let share = Share { sealed: Default::default(), ..ended.share };
-            self.deal_facts.insert(&name, &Ended { share, at, dated: None, ..ended }.to_row());
+    /// Takes its batch in hand, if it is held in one.
+    pub fn batched_hold(&mut self, name: TryName) -> Option<Held> {
+        let (place, batch) = match self.in_hand(name) {
+            Some(found) => found,
+            None => {
+                let batch = self
+                    .read_open(name)
+                    .filter(|it| it.place_of(name.1).is_some_and(|nth| it.is_held(nth)))?;
+                let batches = &mut self.hand(name.0).batches;
+                (batches.len(), &batches.push_mut(InHand { stored: Some(batch.ended_count()), batch }).batch)
+            }
+        };
+        let nth = batch.place_of(name.1).filter(|nth| batch.is_held(*nth))?;
+        Some(Held { place: Some((place, nth)), ..batch.hold(nth) })
+    }
+
+    /// For a hold that is to be given its end at once. It may have been `found` in a batch earlier in the message.
+    pub fn take_hold(&mut self, name: TryName, found: Option<Held>) -> Option<Held> {
+        let stands = |held: &Held| {
+            held.place
+                .zip(self.hand.as_ref())
+                .is_some_and(|((place, nth), hand)| hand.batches[place].batch.is_held(nth))
+        };
+        found
+            .filter(stands)
+            .or_else(|| self.held.remove(&name).map(|row| Held::from_row(&row)))
+            .or_else(|| self.batched_hold(name))
+    }
+
+    /// For a try that it does not hold, or that has just been taken from this `place`.
+    pub fn keep_end(&mut self, name: TryName, ended: &Ended, place: Option<(usize, usize)>) {
+        let Some((place, nth)) = place else { return self.ended.insert(&name, &ended.to_row()) };
+        self.hand(name.0).batches[place].batch.end(nth, ended);
+        if !self.is_in_message {
+            self.end_message();
+        }
+    }
+
+    pub fn keep_hold(&mut self, name: TryName, held: &Held) {
+        self.held.insert(&name, &held.to_row());
+    }
+
+    /// Adds a try that has just come to its message's batch, if it can be in one, and returns its place. It has this `first` hold,
+    /// or else the next try will.
+    pub fn add_to_batch(
+        &mut self,
+        (connection, number): TryName,
+        share: &PackedShare,
+        (first, group): (u64, Option<u64>),
+        mandate: Option<&str>,
+    ) -> Option<(usize, usize)> {
+        let hand = self.hand(connection);
+        if number <= hand.tip.last || share.bytes().len() > MOST_SHARE_BYTES {
+            return None;
+        }
+        let place =
+            hand.growing.filter(|place| hand.batches[*place].batch.has_room(number)).unwrap_or_else(|| {
+                hand.batches.push(InHand {
+                    batch: Batch::new(number, first, mandate.map(str::to_owned)),
+                    stored: None,
+                });
+                hand.batches.len() - 1
+            });
+        (hand.growing, hand.tip.last) = (Some(place), number);
+        Some((place, hand.batches[place].batch.add(number, share, first, group)))
+    }
+
+    /// Looks at the next row of ended tries, of this connection or a later one. Returns its name, and the tries that it has deleted:
+    /// all of them if they had ended by the `horizon`, and otherwise none.
+    pub fn forget_next(
+        &mut self,
+        from: TryName,
+        is_batch: bool,
+        horizon: Time,
+    ) -> Option<(TryName, Vec<(u64, PackedShare)>)> {
+        let (name, shares) = if is_batch {
+            let (name, ends) = self.closed_batches.iter_from(&from).next()?;
+            (name, (ends.latest <= horizon).then(|| self.forget_batch(name, ends)))
+        } else {
+            let (name, ended) =
+                self.ended.iter_from(&from).next().map(|(name, row)| (name, Ended::from_row(&row)))?;
+            (name, (ended.at <= horizon).then(|| vec![(name.1, self.forget_apart(name, ended))]))
+        };
+        if shares.is_some() {
+            self.forgotten.insert(&name.0, &self.last_forgotten(name.0).max(name.1));
+        }
+        Some((name, shares.unwrap_or_default()))
+    }
+
+    fn forget_batch(&mut self, name: TryName, ends: Ends) -> Vec<(u64, PackedShare)> {
+        let batch = Batch { shares: self.batches.remove(&name).expect(WHOLE), ends };
+        self.closed_batches.remove(&name);
+        (0..batch.len()).map(|nth| (batch.number(nth), batch.share(nth))).collect()
+    }
+
+    /// A witness is told of a deal by an end alone, so that is never in a batch.
+    fn forget_apart(&mut self, name: TryName, ended: Ended) -> PackedShare {
+        if ended.share.id.as_bytes() == DEAL_FACT.as_bytes()
+            && let whole @ Share { leg_count: 0, .. } = ended.share.whole()
+            && let Ok(share) = PackedShare::of(&Share { sealed: Bytes::new(), ..whole })
+        {
+            let fact = Ended { share, at: ended.first_ended().at, dated: None, ..ended };
+            self.deal_facts.insert(&name, &fact.to_row());
         }
         self.ended.remove(&name);
-        self.forgotten.insert(&name.0, &self.last_forgotten(name.0).max(name.1));
+        ended.share
     }
 }

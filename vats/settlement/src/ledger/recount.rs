@@ -4,14 +4,8 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Act, ConnectionNo, Controls, Ledger, controls::DAY_MS, dates::Recovered};
-use crate::{
-    Cause, SLICE_ROWS,
-    cause::Reason,
-    party::Role,
-    resync::Dated,
-    wire::{Objection, Share},
-};
+use super::{Act, ConnectionNo, Controls, Ledger, controls::DAY_MS, dates::Recovered, share::PackedShare};
+use crate::{Cause, SLICE_ROWS, cause::Reason, feed::Stamps, party::Role, resync::Dated, wire::Objection};
 
 #[record(compact)]
 pub(super) struct FirstControl {
@@ -82,7 +76,13 @@ impl Ledger {
 
     /// In this millisecond.
     fn may_have_just_paid(&self, account: u64) -> bool {
-        let newest_first = (1..=self.feed.last()).rev().map(|number| self.statement.get(&number));
+        let (last, lines) = (self.feed.last(), self.lines.reading());
+        let first = last.saturating_sub(SLICE_ROWS as u64).max(self.feed.pruned() + 1);
+        if last >= first && lines.stamp(last).is_some_and(|it| it.0 < now()) {
+            return false;
+        }
+        let newest = Vec::from_iter(lines.lines_from(first, (last + 1 - first) as usize));
+        let newest_first = newest.into_iter().rev().map(Some).chain((first > 1).then_some(None));
         for (nth, line) in newest_first.enumerate() {
             match line {
                 Some(line) if line.at.0 < now() => return false,
@@ -141,7 +141,7 @@ impl Ledger {
     }
 
     /// Refuses a share that is within a day's limit only if doubtful payments do not count.
-    pub(super) fn check_doubtful(&self, share: &Share) -> Result<(), Objection> {
+    pub(super) fn check_doubtful(&self, share: &PackedShare) -> Result<(), Objection> {
         for debit in share.debits().filter(|it| self.doubtful_today(it.account) > 0) {
             let (account, doubtful) = (debit.account, self.doubtful_today(debit.account));
             let Some(funds) = self.accounts.get(&account) else { continue };

@@ -236,6 +236,7 @@ impl Ledger {
     fn propose(&self, tie: &Tie, number: u64) -> Result<(Option<String>, Proposal)> {
         let ((_, Held { share, .. }, due), screening) =
             (self.awaiting_vote(tie, number)?, self.hook.screening.get(&0));
+        let share = share.whole();
         let screened =
             share.moves.iter().filter(|it| screening.as_ref().is_some_and(|screening| screening.covers(it)));
         let proposal = Proposal {
@@ -256,11 +257,12 @@ impl Ledger {
     }
 
     fn take_verdict(&mut self, tie: &Tie, number: u64, is_declined: bool) -> Result<()> {
-        let (connection, held, _) = self.awaiting_vote(tie, number)?;
+        let (connection, ..) = self.awaiting_vote(tie, number)?;
         let name = (connection.number, number);
         self.tries.unscreened.remove(&name);
         if is_declined {
             let mut session = self.begin_session(connection);
+            let held = self.tries.take_hold(name, None).expect("the ledger holds it");
             self.end_hold_of(&mut session, number, held, End::Refunded, None);
             self.end_session(&session);
         }

@@ -70,64 +70,72 @@ impl Ledger {
         after: Option<&Cursor>,
         limit: Option<usize>,
     ) -> Result<Page<Entry, Cursor>> {
-        let (start, mut names) = (self.feed.start(&self.statement, after)?, BTreeMap::new());
+        let lines = self.lines.reading();
+        let (start, mut names) = (self.feed.start(&lines, after)?, BTreeMap::new());
         let mut own_names = BTreeMap::new();
-        Ok(self.feed.page(&self.statement, start, limit, |number, change, rows| {
-            let is_put_back = change.is_put_back();
-            let Change {
-                account,
-                amount,
-                balance,
-                id,
-                leg,
-                legs,
-                note,
-                escrow,
-                at,
-                connection,
-                other,
-                reference,
-                named,
-                dated,
-                recovered,
-            } = change;
-            let may_be_redated = id.is_none() && dated.is_none();
-            let latest =
-                may_be_redated.then(|| self.party().read(|party| party.latest_date_of(number))).flatten();
-            let between = match recovered {
-                Some(Recovered::Between(since, until)) => Some((since, until)),
-                _ => latest.filter(|latest| *latest < at.0).map(|latest| (Time(0), latest)),
-            };
-            let balance = (!is_put_back && between.is_none()).then_some(balance);
-            let dated = dated.or(latest.map(|it| it.min(at.0)));
-            let (at, id) = (dated.or(Some(at.0)).filter(|at| at.0 > 0), id.map(String::from));
-            let escrow = names.entry(escrow).or_insert_with(|| self.connections.escrow_name(escrow)).clone();
-            let tie = (connection > 0).then(|| {
-                &*own_names.entry(connection).or_insert_with(|| self.connections.tie_of(connection))
-            });
-            let own =
-                tie.map(|(_, ledger)| Side { ledger: named.unwrap_or_else(|| ledger.clone()), account });
-            let escrow_address = tie.map(|(address, _)| address.clone());
-            let (payer, payee) = if amount < 0 { (own, other) } else { (other, own) };
-            rows.push(Entry {
-                number,
-                at,
-                between,
-                account,
-                amount,
-                balance,
-                id,
-                leg,
-                legs,
-                escrow,
-                escrow_address,
-                note,
-                payer,
-                payee,
-                reference,
-            });
-            true
-        }))
+        Ok(self.feed.page_of(
+            &lines,
+            lines.lines_from(start + 1, crate::page_rows(limit)),
+            start,
+            limit,
+            |number, change, rows| {
+                let is_put_back = change.is_put_back();
+                let Change {
+                    account,
+                    amount,
+                    balance,
+                    id,
+                    leg,
+                    legs,
+                    note,
+                    escrow,
+                    at,
+                    connection,
+                    other,
+                    reference,
+                    named,
+                    dated,
+                    recovered,
+                } = change;
+                let may_be_redated = id.is_none() && dated.is_none();
+                let latest =
+                    may_be_redated.then(|| self.party().read(|party| party.latest_date_of(number))).flatten();
+                let between = match recovered {
+                    Some(Recovered::Between(since, until)) => Some((since, until)),
+                    _ => latest.filter(|latest| *latest < at.0).map(|latest| (Time(0), latest)),
+                };
+                let balance = (!is_put_back && between.is_none()).then_some(balance);
+                let dated = dated.or(latest.map(|it| it.min(at.0)));
+                let (at, id) = (dated.or(Some(at.0)).filter(|at| at.0 > 0), id.map(String::from));
+                let escrow =
+                    names.entry(escrow).or_insert_with(|| self.connections.escrow_name(escrow)).clone();
+                let tie = (connection > 0).then(|| {
+                    &*own_names.entry(connection).or_insert_with(|| self.connections.tie_of(connection))
+                });
+                let own =
+                    tie.map(|(_, ledger)| Side { ledger: named.unwrap_or_else(|| ledger.clone()), account });
+                let escrow_address = tie.map(|(address, _)| address.clone());
+                let (payer, payee) = if amount < 0 { (own, other) } else { (other, own) };
+                rows.push(Entry {
+                    number,
+                    at,
+                    between,
+                    account,
+                    amount,
+                    balance,
+                    id,
+                    leg,
+                    legs,
+                    escrow,
+                    escrow_address,
+                    note,
+                    payer,
+                    payee,
+                    reference,
+                });
+                true
+            },
+        ))
     }
 }
 
@@ -199,13 +207,13 @@ impl LedgerReader {
                 return Ok(None);
             }
             ledger.party().read(|party| party.check_gift(this))?;
-            let start = ledger.feed.start(&ledger.statement, after.as_ref())?;
+            let start = ledger.feed.start(&ledger.lines.reading(), after.as_ref())?;
             Ok(ledger.feed.news(start))
         };
         feed::wait_for(ledger.update(news)?).await;
         if !ledger.read(Ledger::is_sure) {
             return feed::nothing_yet(
-                after.unwrap_or_else(|| ledger.read(|it| it.feed.oldest(&it.statement))),
+                after.unwrap_or_else(|| ledger.read(|it| it.feed.oldest(&it.lines.reading()))),
             )
             .await;
         }

@@ -1,26 +1,29 @@
-//! A ledger's tries: the batches that name them, their rows, and their money. [`life`](super::life) decides what becomes of each.
+//! A ledger's tries: their records and their money. [`life`](super::life) decides what becomes of each.
 
 use std::cell::LazyCell;
 
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Change, Connection, Ledger, Terms,
+    Connection, Ledger, Terms,
     account::overflow,
+    exchange::{Bulk, FEWEST_BATCHED, FEWEST_IN_A_RUN},
     keys::Key,
+    lines::changes_of,
     mandate::Sums,
-    records::{Ended, Held, TryName},
+    records::{Ended, Held},
     room::Fit,
+    share::PackedShare,
 };
 use crate::{
-    Accounts, Cause, Decision, MAX_NAME_BYTES,
+    Accounts, Cause, Decision,
     cause::Reason,
-    id::{Id, check_id},
+    id::Id,
+    layout::is_apart,
+    packing::unpack,
     resync::Dated,
-    wire::{self, End, Item, MAX_LEGS, MAX_REFERENCE_BYTES, Move, Objection, Objections, Owner, Share},
+    wire::{End, Move, Objection, Owner},
 };
-
-const MAX_SEALED_BYTES: usize = 256 << 10;
 
 /// What all the items of a batch share, so that each is read and written once.
 pub(super) struct Session {
@@ -32,11 +35,17 @@ pub(super) struct Session {
     lacks_an_account: bool,
     /// When the try that a book is putting back first committed.
     pub dated: Option<Dated>,
+    /// If it is for a message from the escrow. Only those make batches and runs.
+    pub bulk: Option<Bulk>,
 }
 
 impl Session {
     pub fn mandate(&self) -> Option<&str> {
         self.connection.mandate.as_ref().map(|(name, _)| name.as_str())
+    }
+
+    fn batches(&self, number: u64) -> bool {
+        self.bulk.is_some_and(|bulk| !is_apart(bulk.reserves < FEWEST_BATCHED, number))
     }
 
     /// `None` for the ledger's root, which may do anything.
@@ -46,24 +55,10 @@ impl Session {
     }
 }
 
-/// No honest escrow sends more, and a page of lines must fit in a message.
-pub(super) fn check_size(share: &Share) -> Result<()> {
-    if let Id::Text(text) = &share.id {
-        check_id(text)?;
-    }
-    let fits = (1..=MAX_LEGS).contains(&share.moves.len())
-        && share.sealed.len() <= MAX_SEALED_BYTES
-        && share.reference.as_ref().is_none_or(|text| text.len() <= MAX_REFERENCE_BYTES)
-        && share.named.as_ref().is_none_or(|name| name.len() <= MAX_NAME_BYTES)
-        && share.payer.iter().chain(&share.payee).all(|side| side.ledger.len() <= MAX_NAME_BYTES);
-    ensure!(fits, "a try of the batch is past a limit");
-    Ok(())
-}
-
 impl Ledger {
     pub(super) fn begin_session(&self, connection: Connection) -> Session {
         let sums = connection.mandate.as_ref().map(|(name, _)| self.mandates.sums(name)).unwrap_or_default();
-        Session { connection, terms: None, sums, lacks_an_account: false, dated: None }
+        Session { connection, terms: None, sums, lacks_an_account: false, dated: None, bulk: None }
     }
 
     pub(super) fn end_session(&mut self, session: &Session) {
@@ -72,47 +67,6 @@ impl Ledger {
         if let Some(name) = session.mandate() {
             self.mandates.positions.insert(name, &session.sums);
         }
-    }
-
-    pub(super) fn do_batch(
-        &mut self,
-        connection: Connection,
-        batch: &[u8],
-    ) -> Result<(Objections, Option<wire::Times>)> {
-        let mut times = None;
-        let (mut session, mut objections) = (self.begin_session(connection), Objections::new());
-        for (place, item) in (0..).zip(wire::items(batch)) {
-            let done = match item? {
-                Item::Reserve { number, share, timeout_ms, is_firm, may_wait, .. } => {
-                    check_size(&share)?;
-                    self.reserve_try(&mut session, number, share, timeout_ms, is_firm, may_wait)
-                }
-                Item::End { number, end, tag, share, .. } => {
-                    share.as_ref().map_or(Ok(()), check_size)?;
-                    let ended = self.counts.ended;
-                    let done = self.end_try(&mut session, number, end, tag, share);
-                    if end == End::Committed {
-                        let tell = |dated| self.time_to_tell(session.connection.number, dated);
-                        let times = times.get_or_insert_with(|| wire::Times {
-                            now: tell(self.date()),
-                            earlier: Vec::new(),
-                        });
-                        let earlier = (self.counts.ended == ended)
-                            .then(|| self.tries.ended((session.connection.number, number)));
-                        times.earlier.extend(earlier.flatten().map(|it| (place, tell(it.first_ended()))));
-                    }
-                    done
-                }
-                Item::Recall { owner, id, leg_count, terms } => {
-                    self.recall_try(&mut session, &owner, &id, leg_count, terms).map_err(Objection::Refused)
-                }
-            };
-            if let Err(objection) = done {
-                objections.push((place, objection));
-            }
-        }
-        self.end_session(&session);
-        Ok((objections, times))
     }
 
     pub(super) fn read_terms(&self, session: &mut Session) {
@@ -193,7 +147,7 @@ impl Ledger {
         &mut self,
         session: &Session,
         number: u64,
-        share: Share,
+        share: PackedShare,
         timeout_ms: Option<u64>,
     ) {
         let name = (session.connection.number, number);
@@ -206,17 +160,31 @@ impl Ledger {
         let first = self.counts.reserved + 1;
         self.counts.reserved += share.moves.len() as u64;
         let group = timeout_ms.map(|ms| self.alarms.expect_end(first, ms));
-        let mandate = session.mandate().map(str::to_owned);
-        self.tries.keep_hold(name, Held { share, since: now(), first, group, mandate });
+        // A deal may stay open for long, and its batch could not be pruned meanwhile.
+        let may_batch = timeout_ms.is_some() && session.batches(number);
+        if !may_batch || self.tries.add_to_batch(name, &share, (first, group), session.mandate()).is_none() {
+            let mandate = session.mandate().map(str::to_owned);
+            self.tries.keep_hold(name, &Held { share, since: now(), first, group, mandate, place: None });
+        }
     }
 
-    /// For a share that holds no money, and whose keys no other try has.
-    pub(super) fn keep_refund(&mut self, name: TryName, share: Share, tag: Option<[u8; 8]>) {
+    /// For a share that holds no money, and whose keys no other try has. Without a `tag`, the ledger has declined its reserve.
+    pub(super) fn keep_refund(
+        &mut self,
+        session: &Session,
+        number: u64,
+        share: PackedShare,
+        tag: Option<[u8; 8]>,
+    ) {
+        let (name, next_hold) = ((session.connection.number, number), (self.counts.reserved + 1, None));
         share.debits().for_each(|it| self.take_key(&share.id, it.account, Key::Refunded, false));
-        self.tries.keep_end(name, Ended { share, end: End::Refunded, tag, at: now(), dated: None });
+        let may_batch = tag.is_none() && session.batches(number);
+        let place =
+            may_batch.then(|| self.tries.add_to_batch(name, &share, next_hold, session.mandate())).flatten();
+        self.tries.keep_end(name, &Ended { share, end: End::Refunded, tag, at: now(), dated: None }, place);
     }
 
-    /// Without a `tag`, the ledger declines a hold on which it has yet to vote.
+    /// For a hold that has been taken. Without a `tag`, the ledger declines one on which it has yet to vote.
     pub(super) fn end_hold_of(
         &mut self,
         session: &mut Session,
@@ -229,7 +197,7 @@ impl Ledger {
         let dated =
             session.dated.or_else(|| self.feed.is_set_back().then(|| self.date())).filter(|_| tag.is_some());
         let ended = Ended { share: held.share, end, tag, at: now(), dated };
-        self.tries.end_hold((session.connection.number, number), ended);
+        self.tries.keep_end((session.connection.number, number), &ended, held.place);
     }
 
     pub(super) fn end_held(
@@ -244,7 +212,18 @@ impl Ledger {
         if self.has_rare_rows {
             self.tries.unscreened.remove(&(session.connection.number, number));
         }
-        for &Move { leg, account, amount } in &share.moves {
+        let is_few = |bulk: Bulk| bulk.commits.max(share.moves.len()) < FEWEST_IN_A_RUN;
+        let is_in_run = self.is_open() && session.bulk.is_some_and(|bulk| !is_apart(is_few(bulk), !number));
+        let Connection { escrow, number: connection, .. } = session.connection;
+        let mut apart = None;
+        match (end, is_in_run) {
+            (End::Committed, true) => self.enter_in_run(session, share),
+            (End::Committed, false) => {
+                apart = Some(changes_of(unpack(share.shown_bytes()), escrow, connection))
+            }
+            _ => {}
+        }
+        for &Move { account, amount, .. } in &share.moves {
             let booked = session.dated.filter(|_| end == End::Committed && amount < 0);
             let counts = booked.is_none_or(|dated| self.recount(account, amount.unsigned_abs(), dated));
             let Some(balance) = self.accounts.update(&account, |funds| {
@@ -259,22 +238,10 @@ impl Ledger {
                 Some(former) => _ = self.mandates.positions.update(former, |sums| sums.end(amount, decision)),
             }
             match (end, amount) {
-                (End::Committed, _) => {
-                    self.enter(Change {
-                        account,
-                        amount,
-                        balance,
-                        id: Some(share.id.clone()),
-                        leg: Some(leg),
-                        escrow: session.connection.escrow,
-                        legs: Some(share.leg_count),
-                        connection: session.connection.number,
-                        other: if amount < 0 { share.payee.clone() } else { share.payer.clone() },
-                        reference: share.reference.clone(),
-                        named: share.named.clone(),
-                        ..Change::default()
-                    });
-                }
+                (End::Committed, _) => match apart.as_mut().and_then(Iterator::next) {
+                    Some(line) => _ = self.enter(super::Change { balance, ..line }),
+                    None => self.lines.add_balance(balance),
+                },
                 // A book may have given the key to the try that had it next.
                 (_, ..0)
                     if self.key_of(&share.id, account)
@@ -290,7 +257,7 @@ impl Ledger {
 
     /// Fails unless the owner has applied just these `terms` here, as part of so many legs. It shows nothing else, and
     /// only to an escrow that could have made those legs itself.
-    fn recall_try(
+    pub(super) fn recall_try(
         &self,
         session: &mut Session,
         owner: &Owner,
@@ -341,7 +308,7 @@ impl Ledger {
             let name = (connection.number, number);
             match self.tries.ended(name) {
                 Some(Ended { share, end: End::Committed, .. })
-                    if share.id == *id && share.leg_count == leg_count =>
+                    if share.id == *id && share.whole().leg_count == leg_count =>
                 {
                     paid.extend(share.moves.iter().map(|it| (it.account, it.amount)));
                 }

@@ -5,10 +5,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::EarlierRows;
 use crate::{
-    ledger::{
-        Connection, Earlier, Ledger,
-        tries::{Session, check_size},
-    },
+    ledger::{Connection, Earlier, Ledger, share::PackedShare, tries::Session},
     resync::Listing,
     wire::{End, Move, Share},
 };
@@ -48,7 +45,7 @@ impl Ledger {
         mut share: Share,
         listing: Listing,
     ) -> Result<bool> {
-        self.check_marked().and_then(|()| check_size(&share))?;
+        self.check_marked().and_then(|()| PackedShare::of(&share))?;
         let (escrow, mut holds) = (session.connection.escrow, Vec::new());
         for leg in std::mem::take(&mut share.moves) {
             match self.earlier_leg(escrow, &share.id, &leg) {

@@ -20,7 +20,8 @@ use crate::{
     ledger::{
         Change, EscrowNo, Ledger,
         keys::Key,
-        tries::{Session, check_size, other_legs, pruned, still_held},
+        share::PackedShare,
+        tries::{Session, other_legs, pruned, still_held},
     },
     wire::{End, Move, Objection, Share},
 };
@@ -122,7 +123,7 @@ impl Ledger {
         let (earlier, terms, legs) = if mark < 0 {
             let hold = self.earlier.holds.get(&number).expect("a hold's mark goes with it");
             (Earlier::Held(number), Some((hold.account, hold.amount)), hold.legs)
-        } else if let Some(change) = self.statement.get(&number) {
+        } else if let Some(change) = self.lines.apart.get(&number) {
             (Earlier::Applied(number), Some((change.account, change.amount)), change.legs)
         } else {
             let terms = self.earlier.unnamed_terms.get(&number);
@@ -262,7 +263,7 @@ impl Ledger {
         share: &Share,
         end: End,
     ) -> Result<bool> {
-        self.check_marked().and_then(|()| check_size(share))?;
+        self.check_marked().and_then(|()| PackedShare::of(share))?;
         let (escrow, id, mut is_new) = (session.connection.escrow, &share.id, false);
         let decision = if end == End::Committed { Decision::Commit } else { Decision::Release };
         for it @ &Move { leg, account, amount } in &share.moves {

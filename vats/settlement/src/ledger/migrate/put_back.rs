@@ -19,10 +19,13 @@ pub(in crate::ledger) struct PutBack {
 }
 
 impl PutBack {
-    pub fn note_pruned(&mut self, number: u64, line: &Change) {
+    pub fn begin_pruning(&mut self, pruned: u64) {
         if !self.unnoted.contains(&0) {
-            self.unnoted.insert(&0, &(number - 1));
+            self.unnoted.insert(&0, &pruned);
         }
+    }
+
+    pub fn note_pruned(&mut self, number: u64, line: &Change) {
         if line.is_put_back() && line.recovered.is_none() {
             self.pruned.insert(&number, &());
         }
@@ -33,7 +36,7 @@ impl Ledger {
     pub(in crate::ledger) fn may_have_put_back(&self, mut numbers: Vec<u64>) -> Vec<u64> {
         let unnoted = self.put_back.unnoted.get(&0).unwrap_or(self.feed.pruned());
         let sound = self.feed.rows_before_restores(self.party().read(Party::restores));
-        numbers.retain(|number| match self.statement.get(number) {
+        numbers.retain(|number| match self.lines.apart.get(number) {
             Some(line) => line.is_put_back(),
             None => (sound + 1..=unnoted).contains(number) || self.put_back.pruned.contains(number),
         });

@@ -62,7 +62,7 @@ impl Ledger {
             }
             if !ledger.earlier.since.contains(&0) {
                 // What is older may have been paid at another ledger of its name, and be in its opening balances.
-                let first = ledger.statement.iter().next().filter(|_| ledger.predates_keys());
+                let first = ledger.lines.apart.iter().next().filter(|_| ledger.predates_keys());
                 ledger.open_log(first.map_or(Time(0), |(_, first)| first.stamp().0));
                 let at = ledger.feed.horizon();
                 ledger.party().update(|party| party.note_skipped(at));
@@ -128,7 +128,7 @@ impl Ledger {
         }
         // The newest come first, since they are the ones that a restored escrow has forgotten.
         for number in (1..=self.unmarked).rev().take(SLICE_ROWS) {
-            let change = self.statement.get(&number).expect("nothing is pruned before it is marked");
+            let change = self.lines.apart.get(&number).expect("nothing is pruned before it is marked");
             if let (Some(id), Some(leg)) = (change.id, change.leg) {
                 self.mark(LegName { escrow: UNNAMED, id: &id, leg }, None, Some(number.cast_signed()));
                 if change.note.is_some() {

@@ -219,7 +219,8 @@ impl Ledger {
         }
         let mut session = self.begin_session(Connection { number: name.0, escrow, ..Connection::default() });
         let end = if decision == Decision::Commit { End::Committed } else { End::Refunded };
-        _ = self.end_try(&mut session, name.1, end, [0; 8], None);
+        let held = self.tries.take_hold(name, None);
+        _ = self.end_try(&mut session, name.1, held, end, [0; 8], None);
         self.note_orphans(name.0);
     }
 }

@@ -13,7 +13,8 @@ use crate::{
         keys::Key,
         mandate::Sums,
         records::{Ended, Held},
-        tries::{Session, check_size},
+        share::PackedShare,
+        tries::Session,
     },
     party::{Role, Tie},
     resync::{Booked, Dates, read_book},
@@ -188,7 +189,8 @@ impl Ledger {
                 if end == End::Committed {
                     self.claim_keys(name(number), &share, false);
                 }
-                _ = self.end_try(session, number, end, tag, None);
+                let held = self.tries.take_hold(name(number), None);
+                _ = self.end_try(session, number, held, end, tag, None);
                 self.review_funds(&share.moves);
                 return Ok(true);
             }
@@ -196,13 +198,13 @@ impl Ledger {
             Booked::Earlier { share, end } => return self.put_back_earlier(session, &share, end),
             Booked::Listed(share, listing) => return self.take_listed(session, share, listing),
             Booked::Keys(_, share) if share.debits().all(|it| allows(scope, it)) => {
-                check_size(&share)?;
+                PackedShare::of(&share)?;
                 share.debits().for_each(|it| self.refund_once_free(&share.id, it.account));
                 return Ok(false);
             }
             _ => return Ok(false),
         };
-        check_size(&share)?;
+        let share = PackedShare::of(&share)?;
         let (name, moves) = (name(number), share.moves.clone());
         let Some((end, tag)) = end else {
             self.force_aside(session, &moves)?;
@@ -236,6 +238,7 @@ impl Ledger {
             first: 0,
             group: None,
             mandate: session.mandate().map(str::to_owned),
+            place: None,
         };
         if end == End::Committed {
             self.force_aside(session, &moves)?;
@@ -245,7 +248,8 @@ impl Ledger {
         }
         self.tries.keep_end(
             name,
-            Ended { share: held.share, end, tag: Some(tag), at: held.since, dated: session.dated },
+            &Ended { share: held.share, end, tag: Some(tag), at: held.since, dated: session.dated },
+            None,
         );
         Ok(true)
     }
@@ -260,7 +264,7 @@ impl Ledger {
 
     /// For a try that holds or has committed. A hold that has one of its keys is from the backup, and another book will drop
     /// it. Returns the keys that have paid already.
-    fn claim_keys(&mut self, name: TryName, share: &Share, is_deal: bool) -> Vec<(u64, Key)> {
+    fn claim_keys(&mut self, name: TryName, share: &PackedShare, is_deal: bool) -> Vec<(u64, Key)> {
         let mut paid = Vec::new();
         for &Move { account, .. } in share.debits() {
             let key = self.key_of(&share.id, account);

@@ -23,7 +23,7 @@ fn tell(number: u64, kept: Kept) -> Told {
             (it.tag.map_or(Said::Declined, |tag| Said::Ended(it.end, tag)), Some(it.first_ended()), it.share)
         }
     };
-    (Reported { number, said, id: share.id, sealed: share.sealed }, dated)
+    (Reported { number, said, sealed: share.whole().sealed, id: share.id }, dated)
 }
 
 fn without_terms((reported, dated): Told) -> Told {
@@ -36,7 +36,7 @@ impl Tries {
         let mut legs = 0;
         let take = |((_, number), Held { share, .. }): (TryName, Held)| {
             let has_room = legs < PAGE_LEGS;
-            legs += weight(share.moves.len(), share.sealed.len());
+            legs += weight(share.moves.len(), share.bytes().len());
             has_room.then_some(number)
         };
         self.holds_of(connection, after.saturating_add(1)).map_while(take).collect()

@@ -1,0 +1,105 @@
+//! Doing one message from an escrow. If it has several items, the accounts, keys and batches that they need are read first,
+//! and each is written once, at the end.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Connection, ConnectionNo, Ledger,
+    records::Held,
+    share::{PackedShare, items},
+    tries::Session,
+};
+use crate::wire::{End, ItemOf, Objection, Objections, Times};
+
+/// With fewer reserves, or lines, rows apart are cheaper.
+pub(super) const FEWEST_BATCHED: usize = 3;
+pub(super) const FEWEST_IN_A_RUN: usize = 2;
+
+/// How much a message brings.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Bulk {
+    pub reserves: usize,
+    pub commits: usize,
+}
+
+impl Ledger {
+    pub(super) fn do_batch(
+        &mut self,
+        connection: Connection,
+        batch: &[u8],
+    ) -> Result<(Objections, Option<Times>)> {
+        let (items, mut session) = (items(batch)?, self.begin_session(connection));
+        vatkeep_sdk::declare_items(items.len() as _);
+        let bulk = session.bulk.insert(Bulk::default());
+        for item in &items {
+            bulk.reserves += usize::from(matches!(item, ItemOf::Reserve { .. }));
+            bulk.commits += usize::from(matches!(item, ItemOf::End { end: End::Committed, .. }));
+        }
+        self.tries.begin_message();
+        let holds = if items.len() > 1 { self.stage(session.connection.number, &items) } else { Vec::new() };
+        let (mut holds, mut objections, mut times) = (holds.into_iter(), Objections::new(), None);
+        for (place, item) in (0..).zip(items) {
+            let done = match item {
+                ItemOf::Reserve { number, share, timeout_ms, is_firm, may_wait, .. } => {
+                    self.reserve_try(&mut session, number, share, timeout_ms, is_firm, may_wait)
+                }
+                ItemOf::End { number, end, tag, share, .. } => {
+                    let held =
+                        self.tries.take_hold((session.connection.number, number), holds.next().flatten());
+                    if end == End::Committed {
+                        self.note_time(&session, &mut times, held.is_none().then_some((place, number)));
+                    }
+                    self.end_try(&mut session, number, held, end, tag, share)
+                }
+                ItemOf::Recall { owner, id, leg_count, terms } => {
+                    self.recall_try(&mut session, &owner, &id, leg_count, terms).map_err(Objection::Refused)
+                }
+            };
+            if let Err(objection) = done {
+                objections.push((place, objection));
+            }
+        }
+        self.accounts.write_staged();
+        self.keys.write_staged();
+        self.tries.end_message();
+        self.lines.close_run();
+        self.end_session(&session);
+        Ok((objections, times))
+    }
+
+    /// Returns each end's hold, if that is in a batch.
+    fn stage(&mut self, connection: ConnectionNo, items: &[ItemOf<'_, PackedShare>]) -> Vec<Option<Held>> {
+        let (mut accounts, mut keys) = (Vec::with_capacity(items.len()), Vec::new());
+        let mut holds = Vec::new();
+        self.tries.take_tip(connection);
+        for item in items {
+            let (share, needs_keys) = match item {
+                ItemOf::Reserve { share, .. } => (Some(share), true),
+                ItemOf::End { number, end, .. } => {
+                    let held = holds.push_mut(self.tries.batched_hold((connection, *number)));
+                    (held.as_ref().map(|it| &it.share), *end != End::Committed)
+                }
+                ItemOf::Recall { .. } => (None, false),
+            };
+            let Some(share) = share else { continue };
+            accounts.extend(share.moves.iter().map(|it| it.account));
+            if needs_keys {
+                keys.extend(share.debits().map(|it| self.key_name(&share.id, it.account)));
+            }
+        }
+        self.accounts.stage(accounts);
+        self.keys.stage(keys);
+        holds
+    }
+
+    /// For a commit, with its place and its number if it may be a repeat.
+    #[inline]
+    fn note_time(&self, session: &Session, times: &mut Option<Times>, repeat: Option<(u32, u64)>) {
+        let tell = |dated| self.time_to_tell(session.connection.number, dated);
+        let times = times.get_or_insert_with(|| Times { now: tell(self.date()), earlier: Vec::new() });
+        if let Some((place, number)) = repeat {
+            let ended = self.tries.ended((session.connection.number, number));
+            times.earlier.extend(ended.map(|it| (place, tell(it.first_ended()))));
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! The rows of the statement. The lines that one message commits are a *run*, in one row. Any other is apart, in a row of its own.
+
+use std::cell::Cell;
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Change, ConnectionNo, EscrowNo, Ledger,
+    share::{PackedShare, Shown},
+    tries::Session,
+};
+use crate::{
+    Side,
+    feed::{Row, Stamp, Stamps},
+    packing::append,
+    wire::Move,
+};
+
+/// A page that begins within a run passes over its earlier lines.
+const RUN_BYTES: usize = 8 << 10;
+/// What one `prune` deals with, if a run counts for its lines and one that is apart for this many.
+const PRUNED_AT_ONCE: u64 = APART_WEIGHT * crate::SLICE_ROWS as u64;
+const APART_WEIGHT: u64 = 40;
+
+#[record(compact)]
+struct Run {
+    first: u64,
+    at: Stamp,
+    escrow: EscrowNo,
+    connection: ConnectionNo,
+    /// For each try, its [`Shown`], and then the balance after each of its moves.
+    tries: Bytes,
+}
+
+#[section]
+#[derive(Default)]
+pub(super) struct Lines {
+    #[map(name = "statement")]
+    pub apart: Map<u64, Change>,
+    /// By their last lines.
+    #[map(name = "runs")]
+    runs: Map<u64, Run>,
+    /// The one that this crank is adding to.
+    #[serde(skip)]
+    open: Option<(u64, Run)>,
+}
+
+/// A committed try's lines, but for their balances.
+pub(super) fn changes_of(
+    shown: Shown<'_>,
+    escrow: EscrowNo,
+    connection: ConnectionNo,
+) -> impl Iterator<Item = Change> {
+    let Shown { id, moves, leg_count, named, payer, payee, reference } = shown;
+    let text = |bytes: &[u8]| String::from_utf8(bytes.to_vec()).expect("it was checked as it came");
+    moves.into_iter().map(move |Move { leg, account, amount }| Change {
+        account,
+        amount,
+        id: Some(id.clone()),
+        leg: Some(leg),
+        escrow,
+        legs: Some(leg_count),
+        connection,
+        other: if amount < 0 { payee } else { payer }
+            .map(|(ledger, account)| Side { ledger: text(ledger), account }),
+        reference: reference.map(text),
+        named: named.map(text),
+        ..Change::default()
+    })
+}
+
+impl Run {
+    fn lines_from(&self, from: u64, most: usize) -> Vec<Change> {
+        const OWN: &str = "this vat packed it";
+        let (mut rest, mut number, mut lines) = (&self.tries[..], self.first, Vec::new());
+        while !rest.is_empty() && lines.len() < most {
+            let shown: Shown;
+            (shown, rest) = postcard::take_from_bytes(rest).expect(OWN);
+            let count = shown.moves.len() as u64;
+            let mut changes =
+                (number + count > from).then(|| changes_of(shown, self.escrow, self.connection));
+            for its in number..number + count {
+                let balance;
+                (balance, rest) = postcard::take_from_bytes(rest).expect(OWN);
+                let change = changes.as_mut().and_then(Iterator::next).filter(|_| its >= from);
+                lines.extend(change.map(|change| Change { balance, at: self.at, ..change }));
+            }
+            number += count;
+        }
+        lines
+    }
+}
+
+/// Reads lines, and remembers the stamp of the last run that it met.
+pub(super) struct Reading<'a> {
+    lines: &'a Lines,
+    known: Cell<(u64, u64, Stamp)>,
+}
+
+impl Lines {
+    pub fn reading(&self) -> Reading<'_> {
+        Reading { lines: self, known: Cell::new((1, 0, Stamp::default())) }
+    }
+
+    pub fn close_run(&mut self) {
+        self.open.take().inspect(|(last, run)| self.runs.insert(last, run));
+    }
+
+    /// For the next move of the try that has just been added to a run.
+    pub fn add_balance(&mut self, balance: i64) {
+        append(&mut self.open.as_mut().expect("a run is open").1.tries, &balance);
+    }
+}
+
+impl Reading<'_> {
+    fn run_of(&self, number: u64) -> Option<(u64, Run)> {
+        let found = self.lines.runs.iter_from(&number).next().filter(|(_, run)| run.first <= number);
+        found.inspect(|(last, run)| self.known.set((run.first, *last, run.at)))
+    }
+
+    /// Up to so many lines from this one on. It is cheaper to ask for no more than are needed.
+    pub fn lines_from(&self, mut number: u64, mut most: usize) -> impl Iterator<Item = Change> {
+        let mut rest = Vec::new().into_iter();
+        std::iter::from_fn(move || {
+            let line = rest.next().or_else(|| self.lines.apart.get(&number)).or_else(|| {
+                rest = self.run_of(number)?.1.lines_from(number, most).into_iter();
+                rest.next()
+            })?;
+            (number, most) = (number + 1, most - 1);
+            Some(line)
+        })
+        .take(most)
+    }
+}
+
+impl Stamps for Reading<'_> {
+    fn stamp(&self, number: u64) -> Option<Stamp> {
+        let (first, last, known) = self.known.get();
+        let known = (first..=last).contains(&number).then_some(known);
+        known.or_else(|| self.lines.apart.stamp(number)).or_else(|| Some(self.run_of(number)?.1.at))
+    }
+}
+
+impl Ledger {
+    /// Writes a line apart, and returns its number.
+    pub(super) fn enter(&mut self, change: Change) -> u64 {
+        self.lines.close_run();
+        self.read_clocks();
+        self.counts.total += i128::from(change.amount);
+        let (time, recovered) = (self.take_line_time(), self.mark_if_closed(&change));
+        let at = self.feed.advance(time, 1);
+        self.lines.apart.insert(&self.feed.last(), &Change { at, recovered, ..change });
+        self.feed.last()
+    }
+
+    /// Numbers a committed try's lines, in a ledger that is open. Each then needs [`Lines::add_balance`].
+    pub(super) fn enter_in_run(&mut self, session: &Session, share: &PackedShare) {
+        if self.lines.open.as_ref().is_none_or(|(_, run)| run.tries.len() >= RUN_BYTES) {
+            self.lines.close_run();
+            self.read_clocks();
+            let (first, time) = (self.feed.last() + 1, self.take_line_time());
+            let (escrow, connection) = (session.connection.escrow, session.connection.number);
+            let at = self.feed.advance(time, 0);
+            self.lines.open = Some((0, Run { first, at, escrow, connection, tries: Bytes::new() }));
+        }
+        let (last, run) = self.lines.open.as_mut().expect("a run is open");
+        self.feed.advance(run.at.0, share.moves.len() as u64);
+        self.counts.total += share.moves.iter().map(|it| i128::from(it.amount)).sum::<i128>();
+        *last = self.feed.last();
+        run.tries.extend_from_slice(share.shown_bytes());
+    }
+
+    /// Deletes a slice of the lines up to this one. A run goes with its last.
+    pub(super) fn prune_lines(&mut self, wanted: u64) {
+        let (mut pruned, mut room, mut stamp) = (self.feed.pruned(), PRUNED_AT_ONCE, None);
+        self.put_back.begin_pruning(pruned);
+        while pruned < wanted && room > 0 {
+            let (through, weight) = if let Some(line) = self.lines.apart.remove(&(pruned + 1)) {
+                self.keep_terms(pruned + 1, &line);
+                self.put_back.note_pruned(pruned + 1, &line);
+                stamp = Some(line.stamp());
+                (pruned + 1, APART_WEIGHT)
+            } else {
+                let (last, run) = self.lines.reading().run_of(pruned + 1).expect("lines have no gaps");
+                if last <= wanted {
+                    self.lines.runs.remove(&last);
+                }
+                stamp = Some(run.at);
+                (last.min(wanted), APART_WEIGHT.max(last - pruned))
+            };
+            (pruned, room) = (through, room.saturating_sub(weight));
+        }
+        stamp.inspect(|stamp| self.feed.note_pruned(&mut self.lines.apart, pruned, *stamp));
+    }
+}
