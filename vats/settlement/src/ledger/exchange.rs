@@ -29,7 +29,6 @@ impl Ledger {
         batch: &[u8],
     ) -> Result<(Objections, Option<Times>)> {
         let (items, mut session) = (items(batch)?, self.begin_session(connection));
-        vatkeep_sdk::declare_items(items.len() as _);
         let bulk = session.bulk.insert(Bulk::default());
         for item in &items {
             bulk.reserves += usize::from(matches!(item, ItemOf::Reserve { .. }));
@@ -71,6 +70,7 @@ impl Ledger {
     fn stage(&mut self, connection: ConnectionNo, items: &[ItemOf<'_, PackedShare>]) -> Vec<Option<Held>> {
         let (mut accounts, mut keys) = (Vec::with_capacity(items.len()), Vec::new());
         let mut holds = Vec::new();
+        vatkeep_sdk::declare_items(items.len());
         self.tries.take_tip(connection);
         for item in items {
             let (share, needs_keys) = match item {
@@ -86,6 +86,9 @@ impl Ledger {
             if needs_keys {
                 keys.extend(share.debits().map(|it| self.key_name(&share.id, it.account)));
             }
+        }
+        if accounts.len() > items.len() {
+            vatkeep_sdk::declare_items(accounts.len() - items.len());
         }
         self.accounts.stage(accounts);
         self.keys.stage(keys);

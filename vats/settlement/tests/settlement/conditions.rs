@@ -64,6 +64,20 @@ impl Conditions {
         vatkeep_sdk::granted::<Door>(&address, wire::GRANT).exchange(&name, batch).cast()
     }
 
+    /// Asks a ledger that has never been restored for a page of its tries, a page of its holds, and these tries.
+    pub async fn survey(
+        _this: Ref<Self>,
+        address: String,
+        name: String,
+        after: u64,
+        numbers: Vec<u64>,
+    ) -> Result<((u64, Bytes), Vec<u64>, Bytes)> {
+        use vatkeep_settlement::ledger::{LedgerAgent, LedgerAgentCalls};
+        let agent = vatkeep_sdk::granted::<LedgerAgent>(&address, "party");
+        let page = agent.report_after(&name, 0, Some(after)).await?;
+        Ok((page, agent.holds(&name, 0, after).await?, agent.report(&name, 0, &numbers).await?))
+    }
+
     pub fn fulfil(&mut self, list: Vec<u8>) -> bool {
         self.resolvers.pop().is_some_and(|resolver| resolver.fulfil(list))
     }

@@ -21,6 +21,7 @@ mod gate;
 mod joint;
 mod large;
 mod late;
+mod layouts;
 mod left_by_0_4;
 mod left_by_0_5;
 mod left_by_0_6;
