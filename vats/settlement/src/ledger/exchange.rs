@@ -11,16 +11,8 @@ use super::{
 };
 use crate::wire::{End, ItemOf, Objection, Objections, Times};
 
-/// With fewer reserves, or lines, rows apart are cheaper.
+/// With fewer reserves in a message, rows apart are cheaper.
 pub(super) const FEWEST_BATCHED: usize = 3;
-pub(super) const FEWEST_IN_A_RUN: usize = 2;
-
-/// How much a message brings.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Bulk {
-    pub reserves: usize,
-    pub commits: usize,
-}
 
 impl Ledger {
     pub(super) fn do_batch(
@@ -29,11 +21,7 @@ impl Ledger {
         batch: &[u8],
     ) -> Result<(Objections, Option<Times>)> {
         let (items, mut session) = (items(batch)?, self.begin_session(connection));
-        let bulk = session.bulk.insert(Bulk::default());
-        for item in &items {
-            bulk.reserves += usize::from(matches!(item, ItemOf::Reserve { .. }));
-            bulk.commits += usize::from(matches!(item, ItemOf::End { end: End::Committed, .. }));
-        }
+        session.reserves = Some(items.iter().filter(|it| matches!(it, ItemOf::Reserve { .. })).count());
         self.tries.begin_message();
         let holds = if items.len() > 1 { self.stage(session.connection.number, &items) } else { Vec::new() };
         let (mut holds, mut objections, mut times) = (holds.into_iter(), Objections::new(), None);

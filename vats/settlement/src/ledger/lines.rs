@@ -114,7 +114,9 @@ impl Lines {
 
 impl Reading<'_> {
     fn run_of(&self, number: u64) -> Option<(u64, Run)> {
-        let found = self.lines.runs.iter_from(&number).next().filter(|(_, run)| run.first <= number);
+        let search = || self.lines.runs.iter_from(&number).next().filter(|(_, run)| run.first <= number);
+        // A search costs more, and most runs of a quiet ledger have one line.
+        let found = self.lines.runs.get(&number).map(|run| (number, run)).or_else(search);
         found.inspect(|(last, run)| self.known.set((run.first, *last, run.at)))
     }
 
@@ -183,7 +185,7 @@ impl Ledger {
             } else {
                 let (last, run) = self.lines.reading().run_of(pruned + 1).expect("lines have no gaps");
                 if last <= wanted {
-                    self.lines.runs.remove(&last);
+                    self.lines.runs.set_many([(last, None::<Run>)]);
                 }
                 stamp = Some(run.at);
                 (last.min(wanted), APART_WEIGHT.max(last - pruned))

@@ -327,7 +327,7 @@ impl Tries {
         {
             let (name, ended) = ((hand.connection, batch.last()), batch.ended_count());
             match stored {
-                Some(stored) => _ = self.open_batches.remove(&(name, *stored)).expect(WHOLE),
+                Some(stored) => self.open_batches.set_many([((name, *stored), None::<Ends>)]),
                 None => self.batches.insert(&name, &batch.shares),
             }
             if usize::from(ended) < batch.len() {
@@ -449,7 +449,7 @@ impl Tries {
 
     fn forget_batch(&mut self, name: TryName, ends: Ends) -> Vec<(u64, PackedShare)> {
         let batch = Batch { shares: self.batches.remove(&name).expect(WHOLE), ends };
-        self.closed_batches.remove(&name);
+        self.closed_batches.set_many([(name, None::<Ends>)]);
         (0..batch.len()).map(|nth| (batch.number(nth), batch.share(nth))).collect()
     }
 
@@ -462,7 +462,7 @@ impl Tries {
             let fact = Ended { share, at: ended.first_ended().at, dated: None, ..ended };
             self.deal_facts.insert(&name, &fact.to_row());
         }
-        self.ended.remove(&name);
+        self.ended.set_many([(name, None::<Bytes>)]);
         ended.share
     }
 }

@@ -22,15 +22,20 @@ impl<K: MapKey + Ord + Copy, V: Stored + Clone> Staged<K, V> {
     pub fn read(map: &Map<K, V>, mut keys: Vec<K>) -> Self {
         keys.sort_unstable();
         keys.dedup();
-        Self(keys.into_iter().map(|key| Entry { key, value: map.get(&key), is_changed: false }).collect())
+        let values = if keys.is_empty() { Vec::new() } else { map.get_many(&keys) };
+        Self(
+            keys.into_iter()
+                .zip(values)
+                .map(|(key, value)| Entry { key, value, is_changed: false })
+                .collect(),
+        )
     }
 
+    #[inline]
     pub fn write(&mut self, map: &mut Map<K, V>) {
-        for Entry { key, value, .. } in std::mem::take(&mut self.0).into_iter().filter(|it| it.is_changed) {
-            match value {
-                Some(value) => map.insert(&key, &value),
-                None => _ = map.remove(&key),
-            }
+        if !self.is_empty() {
+            let entries = std::mem::take(&mut self.0);
+            map.set_many(entries.iter().filter(|it| it.is_changed).map(|it| (&it.key, it.value.as_ref())));
         }
     }
 
@@ -50,8 +55,7 @@ impl<K: MapKey + Ord + Copy, V: Stored + Clone> Staged<K, V> {
     pub fn set(&mut self, map: &mut Map<K, V>, key: &K, value: Option<V>) {
         match (self.place(key), value) {
             (Some(place), value) => self.0[place] = Entry { key: *key, value, is_changed: true },
-            (None, Some(value)) => map.insert(key, &value),
-            (None, None) => _ = map.remove(key),
+            (None, value) => map.set_many([(key, value)]),
         }
     }
 

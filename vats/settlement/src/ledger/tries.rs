@@ -7,7 +7,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Connection, Ledger, Terms,
     account::overflow,
-    exchange::{Bulk, FEWEST_BATCHED, FEWEST_IN_A_RUN},
+    exchange::FEWEST_BATCHED,
     keys::Key,
     lines::changes_of,
     mandate::Sums,
@@ -35,8 +35,8 @@ pub(super) struct Session {
     lacks_an_account: bool,
     /// When the try that a book is putting back first committed.
     pub dated: Option<Dated>,
-    /// If it is for a message from the escrow. Only those make batches and runs.
-    pub bulk: Option<Bulk>,
+    /// If it is for a message from the escrow, how many that has. Only a message makes batches and runs.
+    pub reserves: Option<usize>,
 }
 
 impl Session {
@@ -45,7 +45,7 @@ impl Session {
     }
 
     fn batches(&self, number: u64) -> bool {
-        self.bulk.is_some_and(|bulk| !is_apart(bulk.reserves < FEWEST_BATCHED, number))
+        self.reserves.is_some_and(|count| !is_apart(count < FEWEST_BATCHED, number))
     }
 
     /// `None` for the ledger's root, which may do anything.
@@ -58,7 +58,7 @@ impl Session {
 impl Ledger {
     pub(super) fn begin_session(&self, connection: Connection) -> Session {
         let sums = connection.mandate.as_ref().map(|(name, _)| self.mandates.sums(name)).unwrap_or_default();
-        Session { connection, terms: None, sums, lacks_an_account: false, dated: None, bulk: None }
+        Session { connection, terms: None, sums, lacks_an_account: false, dated: None, reserves: None }
     }
 
     pub(super) fn end_session(&mut self, session: &Session) {
@@ -212,8 +212,7 @@ impl Ledger {
         if self.has_rare_rows {
             self.tries.unscreened.remove(&(session.connection.number, number));
         }
-        let is_few = |bulk: Bulk| bulk.commits.max(share.moves.len()) < FEWEST_IN_A_RUN;
-        let is_in_run = self.is_open() && session.bulk.is_some_and(|bulk| !is_apart(is_few(bulk), !number));
+        let is_in_run = self.is_open() && session.reserves.is_some() && !is_apart(false, !number);
         let Connection { escrow, number: connection, .. } = session.connection;
         let mut apart = None;
         match (end, is_in_run) {
