@@ -8,7 +8,7 @@ use std::fmt::Write;
 
 use vatkeep_sdk::{Stored, prelude::*};
 
-use crate::{Page, SLICE_ROWS, page_rows};
+use crate::{Page, page_rows};
 
 /// Below the 30 s for which a promise stays open, and below the patience of most HTTP clients and proxies.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
@@ -344,19 +344,8 @@ impl Feed {
         Ok(number)
     }
 
-    /// `show` adds what it wants of a row, and returns whether there is room for more. `next` is always set, so a
+    /// `following` has the rows after `start`. `show` adds what it wants of one, and returns whether there is room for more. `next` is always set, so a
     /// back office can keep it and ask again later.
-    pub fn page<R: Row, Shown>(
-        &self,
-        rows: &Map<u64, R>,
-        start: u64,
-        limit: Option<usize>,
-        show: impl FnMut(u64, R, &mut Vec<Shown>) -> bool,
-    ) -> Page<Shown, Cursor> {
-        self.page_of(rows, (start + 1..).map_while(|number| rows.get(&number)), start, limit, show)
-    }
-
-    /// The same, given the rows that follow `start`.
     pub fn page_of<R, Shown>(
         &self,
         rows: &impl Stamps,
@@ -382,28 +371,6 @@ impl Feed {
         }
         self.news.take_if(|(promise, _)| promise.settled().is_some());
         Some(self.news.get_or_insert_with(Promise::open).0)
-    }
-
-    /// Removes a slice of the oldest rows, up to the cursor's. `forget` may refuse one, which ends the slice.
-    pub fn prune<R: Row>(
-        &mut self,
-        rows: &mut Map<u64, R>,
-        through: &Cursor,
-        mut forget: impl FnMut(u64, R) -> Result<()>,
-    ) -> Result<Pruned> {
-        let (wanted, first) = (self.start(rows, Some(through))?, self.tip.pruned + 1);
-        let mut stamp = None;
-        for number in (first..=wanted).take(SLICE_ROWS) {
-            let row = rows.get(&number).expect("rows have no gaps");
-            let its_stamp = row.stamp();
-            match forget(number, row) {
-                Err(refusal) if number == first => return Err(refusal),
-                Err(_) => break,
-                Ok(()) => (_, self.tip.pruned, stamp) = (rows.remove(&number), number, Some(its_stamp)),
-            }
-        }
-        stamp.inspect(|stamp| self.note_pruned(rows, self.tip.pruned, *stamp));
-        Ok(Pruned { through: self.tip.pruned, done: self.tip.pruned >= wanted })
     }
 
     /// Every row up to this one is gone. Its stamp is kept in `rows`.
