@@ -59,12 +59,7 @@ fn rows_of(store: &Store) -> Rows {
     reader.scan(&[], &mut |key, value| rows.insert(key.into(), value.into()).is_none()).unwrap();
     for record in tail {
         for change in record::changes(&record.unwrap()) {
-            match change.unwrap() {
-                Change::Put { key, value } | Change::Create { key, value } => {
-                    rows.insert(key.into(), value.into())
-                }
-                Change::Delete { key } => rows.remove(key),
-            };
+            change.unwrap().apply_to(&mut rows);
         }
     }
     rows
@@ -197,6 +192,15 @@ impl Kernel {
         self
     }
 
+    fn delete_a_range(&mut self) -> &mut Self {
+        let (mut writer, table, first) =
+            (record::Writer::with_capacity(0), self.rng.u8(1..5), self.rng.u8(..100));
+        let range = Change::DeleteRange { from: &[table, first], to: &[table, first + 30] };
+        range.apply_to(&mut self.rows);
+        writer.push(range);
+        self.log(writer.finish(false))
+    }
+
     fn log(&mut self, record: Vec<u8>) -> &mut Self {
         self.store.append_record(record);
         self.store.commit(self.store.sync().unwrap());
@@ -234,7 +238,7 @@ fn every_point_is_restored_exactly_though_rows_were_sent_while_they_changed() {
     site.tuning.least_log_bytes = 0;
     let (before, mut kernel, mut points) = (instant(), site.boot(&SimDisk::new(1), 1), Vec::new());
     while points.len() < 10 || kernel.shipper.report().rows_bytes < 150_000 {
-        (0..10).for_each(|_| _ = (kernel.work(8), std::thread::sleep(MOMENT / 2)));
+        (0..10).for_each(|_| _ = (kernel.work(8).delete_a_range(), std::thread::sleep(MOMENT / 2)));
         points.push((kernel.catch_up().rows.clone(), instant()));
     }
     kernel.work(30).store.append_record(vec![0, 0, 1, 9, 0]);

@@ -19,6 +19,9 @@ pub trait Storage {
         None
     }
 
+    /// A hint that these keys are about to be read. It never waits.
+    fn expect(&mut self, _keys: &[&[u8]]) {}
+
     /// Like `scan`, up to the first row that it would have to wait for.
     fn try_scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Option<SlowWork> {
         self.scan(from, visit);

@@ -158,8 +158,8 @@ impl Recovery {
                 Change::Put { key: record::OWED_KEY | COUNTS_KEY, .. } => {}
                 Change::Put { key, .. } | Change::Delete { key }
                     if key.starts_with(record::TENURE_PREFIX) => {}
-                change @ (Change::Put { key, .. } | Change::Create { key, .. } | Change::Delete { key }) => {
-                    let table = key.first().and_then(|tag| tables.get(*tag));
+                change => {
+                    let table = change.key().first().and_then(|tag| tables.get(*tag));
                     table.and_then(|table| table.replay(change)).ok_or(BootError::Malformed)?;
                 }
             }

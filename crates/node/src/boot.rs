@@ -101,6 +101,10 @@ impl Storage for Rows {
         self.0.try_scan(from, visit).unwrap_or_else(unwind).map(|miss| Box::new(|| miss.fetch()) as _)
     }
 
+    fn expect(&mut self, keys: &[&[u8]]) {
+        self.0.expect(keys);
+    }
+
     fn room_bytes(&self) -> u64 {
         self.0.room_bytes()
     }

@@ -5,20 +5,24 @@
 //!
 //! A key is forgotten at its creation, since it was absent before that. If an earlier change of it then turns up,
 //! sorting brings the two together and the later one wins.
+//!
+//! A deleted range hides the earlier changes within it, and ends as a delete of each row that the checkpoint has there.
 
+mod deleted;
 mod sort;
 mod watch;
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use vatkeep_wire::record::{self, Change};
 
-use self::watch::Watch;
+use self::{deleted::Deleted, watch::Watch};
 use crate::{
     Error, Result,
     fetch::{LINE_BYTES, fetch},
     keys,
     pace::Pace,
+    tree::{Version, View},
 };
 
 /// A table that watches this many groups of keys forgets them all, which keeps them to a few MiB.
@@ -47,19 +51,40 @@ impl Net {
     pub fn add_earlier(&mut self, record: &[u8], pace: &mut Pace) -> Result<()> {
         let mut changes = Vec::with_capacity((record.len() / 16).min(4096));
         for change in record::changes(record) {
-            changes.push(match change.map_err(|error| Error::Damaged(format!("the log has a {error}")))? {
-                Change::Put { key, value } => Logged { key, value: Some(value), creates: false },
-                Change::Create { key, value } => Logged { key, value: Some(value), creates: true },
-                Change::Delete { key } => Logged { key, value: None, creates: false },
-            });
+            changes.push(change.map_err(|error| Error::Damaged(format!("the log has a {error}")))?);
         }
-        for change in changes.iter().rev() {
-            let table = keys::table(change.key);
+        for &change in changes.iter().rev() {
+            let table = keys::table(change.key());
             if table >= self.0.len() {
                 self.0.resize_with(table + 1, Table::default);
             }
-            self.0[table].add_earlier(change, pace);
+            let change = match change {
+                Change::Put { key, value } => Logged { key, value: Some(value), creates: false },
+                Change::Create { key, value } => Logged { key, value: Some(value), creates: true },
+                Change::Delete { key } => Logged { key, value: None, creates: false },
+                Change::DeleteRange { from, to } => {
+                    self.0[table].deleted.add(from, to);
+                    continue;
+                }
+            };
+            self.0[table].add_earlier(&change, pace);
             pace.worked(CHANGE_BYTES + change.value.map_or(0, <[u8]>::len));
+        }
+        Ok(())
+    }
+
+    /// Once every record has been added. They are to be applied to `version`.
+    pub fn list_deleted(&mut self, version: &Arc<Version>, pace: &mut Pace) -> Result<()> {
+        for table in self.0.iter_mut().filter(|table| !table.deleted.is_empty()) {
+            table.stop_watching(pace);
+            let (mut view, first) = (View::bulk(version.clone()), table.rows.len());
+            for (from, to) in table.deleted.take() {
+                view.scan(&from, false, &mut |key, value| {
+                    pace.worked(key.len() + value.len());
+                    keys::compare(key, &to).is_lt() && (table.push((key, None)), true).1
+                })?;
+            }
+            table.rows[first..].reverse();
         }
         Ok(())
     }
@@ -176,6 +201,7 @@ pub(crate) struct Table {
     /// Each row's key, then its value.
     bytes: Vec<u8>,
     watch: Watch,
+    deleted: Deleted,
 }
 
 #[derive(Clone, Copy)]
@@ -263,7 +289,7 @@ impl Table {
 
     #[inline]
     fn add_earlier(&mut self, change: &Logged<'_>, pace: &mut Pace) {
-        if !self.watch.note_earlier(change) {
+        if self.deleted.has(change.key) || !self.watch.note_earlier(change) {
             return;
         }
         if change.value.is_some() {

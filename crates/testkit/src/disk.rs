@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeMap, ops::Bound, rc::Rc};
 
 use vatkeep_kernel::Storage;
-use vatkeep_wire::record::{self, Change};
+use vatkeep_wire::record;
 
 /// Everything that a kernel had committed at one moment.
 #[derive(Clone, Default)]
@@ -19,12 +19,7 @@ impl Disk {
         self.log.push(record);
         if ends_epoch {
             for change in std::mem::take(&mut self.log).iter().flat_map(|record| record::changes(record)) {
-                match change.expect("the kernel writes whole records") {
-                    Change::Put { key, value } | Change::Create { key, value } => {
-                        self.rows.insert(key.to_vec(), value.to_vec())
-                    }
-                    Change::Delete { key } => self.rows.remove(key),
-                };
+                change.expect("the kernel writes whole records").apply_to(&mut self.rows);
             }
         }
         ends_epoch

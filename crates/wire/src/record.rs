@@ -1,7 +1,8 @@
 //! The redo record: the rows that a batch of cranks changed, applied together or not at all.
 //!
 //! A record is one byte of flags, then its changes. A change is an operation byte, a key and, unless it deletes, a
-//! value; each is its length as a varint, then its bytes. A key appears at most once in a record.
+//! value; each is its length as a varint, then its bytes. A key appears at most once in a record, but
+//! for ranges, which come before the other changes to their keys.
 //!
 //! The log is divided into **epochs**, and a flag marks the last record of each. A checkpoint always covers whole
 //! epochs. The kernel relies on that to forget rows that are born and die within one.
@@ -15,6 +16,7 @@ const ENDS_EPOCH: u8 = 1;
 const PUT: u8 = 0;
 const CREATE: u8 = 1;
 const DELETE: u8 = 2;
+const DELETE_RANGE: u8 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Change<'a> {
@@ -31,6 +33,35 @@ pub enum Change<'a> {
     Delete {
         key: &'a [u8],
     },
+    /// Deletes every key from `from` on that is before `to`. The two begin with the same byte. 0.7 cannot read it.
+    DeleteRange {
+        from: &'a [u8],
+        to: &'a [u8],
+    },
+}
+
+impl<'a> Change<'a> {
+    /// The first that it may change.
+    #[inline]
+    pub fn key(self) -> &'a [u8] {
+        let (Self::Put { key, .. }
+        | Self::Create { key, .. }
+        | Self::Delete { key }
+        | Self::DeleteRange { from: key, .. }) = self;
+        key
+    }
+
+    pub fn apply_to(self, rows: &mut std::collections::BTreeMap<Vec<u8>, Vec<u8>>) {
+        match self {
+            Self::Put { key, value } | Self::Create { key, value } => {
+                _ = rows.insert(key.into(), value.into())
+            }
+            Self::Delete { key } => _ = rows.remove(key),
+            Self::DeleteRange { from, to } => {
+                rows.extract_if(from.to_vec()..to.to_vec(), |_, _| true).for_each(drop)
+            }
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, thiserror::Error)]
@@ -53,6 +84,7 @@ impl Writer {
             Change::Put { key, value } => (PUT, key, Some(value)),
             Change::Create { key, value } => (CREATE, key, Some(value)),
             Change::Delete { key } => (DELETE, key, None),
+            Change::DeleteRange { from, to } => (DELETE_RANGE, from, Some(to)),
         };
         self.0.push(operation);
         put_sized(&mut self.0, key);
@@ -121,6 +153,13 @@ fn take_change<'a>(operation: u8, rest: &mut &'a [u8]) -> Result<Change<'a>, Mal
         PUT => Ok(Change::Put { key, value: take_sized(rest)? }),
         CREATE => Ok(Change::Create { key, value: take_sized(rest)? }),
         DELETE => Ok(Change::Delete { key }),
+        DELETE_RANGE => {
+            let is_range = |to: &&[u8]| key < *to && key.first() == to.first();
+            Ok(Change::DeleteRange {
+                from: key,
+                to: Some(take_sized(rest)?).filter(is_range).ok_or(Malformed)?,
+            })
+        }
         _ => Err(Malformed),
     }
 }

@@ -51,8 +51,13 @@ impl<K: Key> Absences<K> {
 
     #[inline]
     pub fn covers(&self, key: &K) -> bool {
+        self.is_past_frontier(key) || self.keys.contains_key(key)
+    }
+
+    #[inline]
+    pub fn is_past_frontier(&self, key: &K) -> bool {
         let frontier = self.family.and_then(|family| self.frontiers.get(&family(key)));
-        frontier.is_some_and(|frontier| frontier.covers(key)) || self.keys.contains_key(key)
+        frontier.is_some_and(|frontier| frontier.covers(key))
     }
 
     /// The storage lacks `key`, which it knows as `stored_key`.

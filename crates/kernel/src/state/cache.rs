@@ -193,6 +193,21 @@ impl<K: Key, R> Cache<K, R> {
         })
     }
 
+    /// Has the processor begin to fetch the rows with these keys, and shows `lacking` keys that surely have none. The
+    /// hashes come first, so that the loop which misses is short.
+    pub fn expect<'a>(&self, keys: &'a [K], mut lacking: impl FnMut(&'a K)) {
+        let search = |key| (self.hash(key), key);
+        let searches = keys.iter().filter(|key| key.serial().is_none()).map(search);
+        let searches: smallvec::SmallVec<[_; super::EXPECTED_ROWS]> =
+            searches.map(|(hash, key)| (self.index.table(self.shard(key, hash)), hash, key)).collect();
+        for (table, hash, key) in searches {
+            match table.find(widen(hash), |entry| entry.0 == hash) {
+                Some(entry) => self.prefetch(entry.1),
+                None => lacking(key),
+            }
+        }
+    }
+
     /// Has the processor begin to fetch a place that will be needed soon.
     #[inline]
     pub fn prefetch(&self, Place(place): Place) {

@@ -162,6 +162,13 @@ impl<K: Key, V: Row, B: Keeper> Table<K, V, B> {
             out.push(self.tag);
             key.write(out);
         };
+        for range in self.tombstones.ranges.unlogged.drain(..) {
+            let [mut from, mut to] = [Vec::new(), Vec::new()];
+            tagged(&range.start, &mut from);
+            tagged(&range.end, &mut to);
+            record.push(record::Change::DeleteRange { from: &from, to: &to });
+            self.backing.books().rows_logged.update(|count| count + 1);
+        }
         // A long batch's first rows have left the processor's cache again.
         self.changed.iter().take(PREFETCHED_ROWS).for_each(|place| self.cache.prefetch(*place));
         for (nth, &place) in self.changed.iter().enumerate() {
@@ -201,6 +208,7 @@ impl<K: Key, V: Row, B: Keeper> Table<K, V, B> {
             unsorted.forget(checkpointed);
         }
         self.absences.before_eviction(checkpointed);
+        self.tombstones.ranges.forget(checkpointed);
         self.cache.remove_where(from..from + count, |key, row| {
             if row.changed || row.written > checkpointed {
                 return false;
@@ -220,7 +228,7 @@ impl<K: Key, V: Row, B: Keeper> Table<K, V, B> {
             goes
         });
         if from + count >= places && self.changed.is_empty() && self.cache.is_sparse(all) {
-            self.sort_new_rows(Scope::Table, None);
+            self.sort_new_rows(Scope::Table, None, None);
             self.cache.compact();
         }
         places.max(self.tombstones.evict(from..from + count, checkpointed, all))

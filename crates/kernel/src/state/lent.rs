@@ -85,7 +85,7 @@ impl<K: Key, V: Row, B> Table<K, V, B> {
     pub(super) fn take_lesson(&mut self, Lesson { used, walks, rows }: Lesson<K, V>) {
         used.into_iter().for_each(|place| self.cache.row_mut(place).used = true);
         for Walk { from, gap, .. } in walks {
-            self.sort_new_rows(Scope::Family, Some(&from));
+            self.sort_new_rows(Scope::Family, Some(&from), None);
             self.gap = gap;
         }
         for (key, row) in rows {

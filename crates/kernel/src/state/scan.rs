@@ -19,16 +19,30 @@ impl<K: Key, V: Row> Table<K, V> {
 
     /// The same, up to the end of the scope.
     pub fn scan_within(&mut self, scope: Scope, from: &K, visit: impl FnMut(&K, &V) -> bool) {
+        self.scan_until(scope, from, None, visit);
+    }
+
+    /// One that stops before a family's new rows leaves them unsorted.
+    pub(super) fn scan_until(
+        &mut self,
+        scope: Scope,
+        from: &K,
+        until: Option<&K>,
+        visit: impl FnMut(&K, &V) -> bool,
+    ) {
         if self.is_empty() {
             return;
         }
         self.build_index();
-        self.sort_new_rows(scope, Some(from));
+        self.sort_new_rows(scope, Some(from), until);
         let mut gap = self.gap.take();
         merge(
             |_| &*self,
             (from, &mut gap),
-            |key| self.unsorted.as_ref().is_none_or(|unsorted| unsorted.reaches(scope, from, key)),
+            |key| {
+                until.is_none_or(|until| key < until)
+                    && self.unsorted.as_ref().is_none_or(|unsorted| unsorted.reaches(scope, from, key))
+            },
             |start| self.index.as_ref().expect("the index was built").range(start..),
             |start, visit| self.backing.scan_from(self.tag, start, visit),
             visit,
@@ -68,7 +82,7 @@ impl<K: Key, V: Row> Table<K, V> {
         self.frozen.is_some()
     }
 
-    fn build_index(&mut self) {
+    pub(super) fn build_index(&mut self) {
         self.index_lease = INDEX_PASSES;
         if self.index.is_some() {
             return;
@@ -84,9 +98,9 @@ impl<K: Key, V: Row> Table<K, V> {
 }
 
 impl<K: Key, V: Row, B> Table<K, V, B> {
-    pub(super) fn sort_new_rows(&mut self, scope: Scope, from: Option<&K>) {
+    pub(super) fn sort_new_rows(&mut self, scope: Scope, from: Option<&K>, until: Option<&K>) {
         let (Some(unsorted), Some(index)) = (&mut self.unsorted, &mut self.index) else { return };
-        let keys = unsorted.take(scope, from).filter_map(|place| {
+        let keys = unsorted.take(scope, from, until).filter_map(|place| {
             let (key, row) = self.cache.at_mut(place)?;
             (!std::mem::replace(&mut row.indexed, true)).then(|| key.clone())
         });
@@ -153,7 +167,7 @@ pub(super) fn merge<'a, K: Key, V: Row, B: 'a, I: Iterator<Item = &'a K>>(
         Some(&cache.row(cache.search(key)?).value)
     };
     let indexed = |key: &K| cached(key).expect("indexed rows are live and in memory");
-    let is_read = stored(&start, &mut |key, value| {
+    let is_read = stored(table_of(from).tombstones.ranges.past(&start), &mut |key, value| {
         let Some((_, mut key)) = key.split_first().filter(|(tag, _)| **tag == own_tag) else {
             return false;
         };

@@ -503,6 +503,7 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
     }
 
     fn set_rows(&mut self, rows: u64) {
+        self.end_replay();
         self.rows = rows;
     }
 
@@ -525,6 +526,12 @@ impl<K: Key, V: Row> AnyTable for Table<K, V> {
                 (key, Some(postcard::from_bytes(value).ok()?), value.len() + ROW_OVERHEAD_BYTES)
             }
             Change::Delete { key } => (key, None, 0),
+            Change::DeleteRange { from, to } => {
+                let [from, to] = [from, to].map(|key| K::read(&mut key.get(1..)?));
+                return Some(from?..to?)
+                    .filter(|range| !range.is_empty())
+                    .map(|range| self.replay_range(range));
+            }
         };
         let key = K::read(&mut key.get(1..)?)?;
         let epoch = self.backing.epoch.get();

@@ -33,6 +33,18 @@ impl Hash for Tail {
                 state.write_u8(*len);
                 state.write_u128(words & !(7 << (8 * (len - 1))));
             }
+            Self::Short(len @ 17.., bytes) => {
+                let mut words = [[0; 16]; 3];
+                words.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+                let mut words = words.map(u128::from_le_bytes);
+                let last = usize::from(len - 1);
+                for (nth, word) in words.iter_mut().enumerate() {
+                    *word &= !((u128::from(nth == last / 16) * 7) << (8 * (last % 16)));
+                }
+                state.write_u128(words[0]);
+                state.write_u128(words[1]);
+                state.write_u64(words[2] as u64 | u64::from(*len) << 56);
+            }
             _ if let Some((last, others)) = self.split_last() => {
                 state.write(others);
                 state.write_u8(last / 8);

@@ -53,17 +53,40 @@ fn family(key: &u64) -> (u64, u32) {
 
 impl Rig {
     fn open(rows: Rows, covered: u32, log: Vec<Vec<u8>>, len: usize, index: Index) -> Self {
+        let mut rig = Self::empty(rows, covered, index);
+        log.into_iter().for_each(|record| rig.replay(record));
+        rig.table.set_rows(len as u64);
+        rig
+    }
+
+    /// Checkpoints come during its replay, and it leads before eviction has finished.
+    fn stand_by(self, len: usize, index: Index, random: &mut fastrand::Rng) -> Self {
+        let mut rig = Self::empty(self.rows, self.covered, index);
+        for record in self.log {
+            rig.replay(record);
+            if random.bool() {
+                rig.checkpoint();
+                rig.backing.checkpointed.set(rig.covered);
+                rig.table.evict(0, random.usize(1..8), false);
+            }
+        }
+        rig.table.set_rows(len as u64);
+        rig
+    }
+
+    fn empty(rows: Rows, covered: u32, index: Index) -> Self {
         let backing = Backing::new(Box::new(rows.clone()), covered, 1);
         let mut table = Table::new(1, index == Index::Ordered, &backing);
         if index == Index::Families {
             table = table.in_families(family);
         }
-        for record in &log {
-            record::changes(record).for_each(|change| table.replay(change.unwrap()).unwrap());
-            backing.epoch.update(|epoch| epoch + u32::from(record::ends_epoch(record)));
-        }
-        table.set_rows(len as u64);
-        Self { rows, covered, log, backing, table }
+        Self { rows, covered, log: Vec::new(), backing, table }
+    }
+
+    fn replay(&mut self, record: Vec<u8>) {
+        record::changes(&record).for_each(|change| self.table.replay(change.unwrap()).unwrap());
+        self.backing.epoch.update(|epoch| epoch + u32::from(record::ends_epoch(&record)));
+        self.log.push(record);
     }
 
     fn seal(&mut self, ends_epoch: bool) -> usize {
@@ -83,6 +106,7 @@ impl Rig {
                     Change::Create { key, value } => assert_eq!(rows.insert(key.into(), value.into()), None),
                     Change::Put { key, value } => drop(rows.insert(key.into(), value.into())),
                     Change::Delete { key } => drop(rows.remove(key)),
+                    range @ Change::DeleteRange { .. } => range.apply_to(&mut rows),
                 }
             }
         }
@@ -117,7 +141,20 @@ fn a_table_always_reads_like_a_plain_map() {
                     let old = if value.is_some() { old } else { model.remove(&key) };
                     assert_eq!(rig.table.set(found, key, value), old, "seed {seed}");
                 }
-                56..60 => assert_eq!(rig.table.get(&key), model.get(&key), "seed {seed}"),
+                56..58 => {
+                    let end = match index {
+                        Index::Families => random.u64(key..key / 4 * 4 + 4),
+                        _ => key + random.u64(..30),
+                    };
+                    let mut keys = Vec::new();
+                    rig.table.scan_until(Scope::Family, &key, Some(&end), |key, _| (keys.push(*key), true).1);
+                    assert!(
+                        model.extract_if(key..end, |_, _| true).map(|(key, _)| key).eq(keys.clone()),
+                        "seed {seed}"
+                    );
+                    rig.table.remove_all(key..end, &keys);
+                }
+                58..60 => assert_eq!(rig.table.get(&key), model.get(&key), "seed {seed}"),
                 60..69 if index == Index::Families => {
                     let (scope, size) = [(Scope::Family, 4), (Scope::Owner, 16)][random.usize(..2)];
                     let mut seen = Vec::new();
@@ -142,7 +179,10 @@ fn a_table_always_reads_like_a_plain_map() {
                 88..92 => _ = rig.table.evict(0, random.usize(1..600), random.bool()),
                 92 => {
                     rig.seal(false);
-                    rig = Rig::open(rig.rows, rig.covered, rig.log, model.len(), index);
+                    rig = match random.bool() {
+                        true => Rig::open(rig.rows, rig.covered, rig.log, model.len(), index),
+                        false => rig.stand_by(model.len(), index, &mut random),
+                    };
                     frozen = None;
                 }
                 _ => match &mut frozen {

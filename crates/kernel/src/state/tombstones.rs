@@ -8,6 +8,7 @@ use foldhash::fast::FixedState;
 use super::{
     Key,
     cache::{Cache, Place},
+    ranges::Ranges,
 };
 
 const GROUP_BITS: u32 = u64::BITS.ilog2();
@@ -38,6 +39,7 @@ pub(super) struct Tombstones<K> {
     changed: Vec<Place>,
     /// Rows that only the log has, and must be told of. They need a group only if one of them may live again first.
     fleeting: Vec<K>,
+    pub ranges: Ranges<K>,
 }
 
 /// The key of a row's group, and the row's bit there.
@@ -51,12 +53,12 @@ fn group_of<K: Key>(key: &K) -> (K, u64) {
 
 impl<K: Key> Tombstones<K> {
     pub fn new(hasher: FixedState) -> Self {
-        Self { groups: Cache::new(hasher, GROUP_BITS), changed: Vec::new(), fleeting: Vec::new() }
+        Self { groups: Cache::new(hasher, GROUP_BITS), ..Self::hollow() }
     }
 
     /// See [`Cache::hollow`].
     pub fn hollow() -> Self {
-        Self { groups: Cache::hollow(), changed: Vec::new(), fleeting: Vec::new() }
+        Self { groups: Cache::hollow(), changed: Vec::new(), fleeting: Vec::new(), ranges: Ranges::new() }
     }
 
     pub fn groups(&self) -> usize {
@@ -66,10 +68,11 @@ impl<K: Key> Tombstones<K> {
     /// Whether the storage's row with this key, if it has one, has been deleted.
     #[inline]
     pub fn hides(&self, key: &K) -> bool {
-        self.groups() > 0 && {
-            let (first, bit) = group_of(key);
-            self.groups.search(&first).is_some_and(|place| self.groups.row(place).stored & bit != 0)
-        }
+        self.ranges.end_of(key).is_some()
+            || self.groups() > 0 && {
+                let (first, bit) = group_of(key);
+                self.groups.search(&first).is_some_and(|place| self.groups.row(place).stored & bit != 0)
+            }
     }
 
     #[inline]
@@ -100,6 +103,12 @@ impl<K: Key> Tombstones<K> {
     /// Forgets a row that is about to live again.
     #[inline]
     pub fn take(&mut self, key: &K) -> Tombstone {
+        let own = self.take_own(key);
+        Tombstone { stored: own.stored || self.ranges.end_of(key).is_some(), ..own }
+    }
+
+    #[inline]
+    fn take_own(&mut self, key: &K) -> Tombstone {
         if self.fleeting.len() > SEARCHED_KEYS {
             while let Some(key) = self.fleeting.pop() {
                 self.add_to_group(&key, UNSTORED, 0);

@@ -1,14 +1,13 @@
 //! New rows of a table that is scanned one family at a time, such as one map of one object.
 //!
-//! Most are never scanned before a checkpoint has them, so they are only noted here. A scan then sorts those of its
-//! own family, and of any that share its bin, into the table's index.
+//! Most are never scanned before a checkpoint has them, so they are only noted here. A scan then sorts those that it may
+//! reach into the table's index.
 
-use std::collections::VecDeque;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use super::cache::Place;
+use smallvec::SmallVec;
 
-const OWNER_BINS: usize = 4;
-const BINS_PER_OWNER: usize = 16;
+use super::{Family, cache::Place};
 
 /// Which of a table's rows a scan is to reach.
 #[derive(Clone, Copy)]
@@ -20,28 +19,31 @@ pub(crate) enum Scope {
 }
 
 pub(super) struct Unsorted<K> {
-    /// A key's owner, and a number among that owner's families. Keys sort by these first.
-    family: fn(&K) -> (u64, u32),
-    /// Each row's place and the epoch that added it, oldest first. The place may have been freed or reused since.
-    bins: Vec<VecDeque<(Place, u32)>>,
+    /// Keys sort by their families first.
+    family: fn(&K) -> Family,
+    /// By family, and by the epoch that added them.
+    piles: BTreeMap<(Family, u32), Pile<K>>,
 }
 
-impl<K> Unsorted<K> {
-    pub fn new(family: fn(&K) -> (u64, u32)) -> Self {
-        Self { family, bins: vec![VecDeque::new(); OWNER_BINS * BINS_PER_OWNER] }
-    }
+struct Pile<K> {
+    lowest: K,
+    /// Any of them may have been freed or reused since.
+    places: SmallVec<[Place; 4]>,
+}
 
-    #[inline]
-    fn bin(&self, key: &K) -> usize {
-        let (owner, number) = (self.family)(key);
-        let mixed = owner.wrapping_mul(0xbf58_476d_1ce4_e5b9) >> (u64::BITS - OWNER_BINS.ilog2());
-        mixed as usize * BINS_PER_OWNER + number as usize % BINS_PER_OWNER
+impl<K: Ord + Clone> Unsorted<K> {
+    pub fn new(family: fn(&K) -> Family) -> Self {
+        Self { family, piles: BTreeMap::new() }
     }
 
     #[inline]
     pub fn note(&mut self, key: &K, place: Place, epoch: u32) {
-        let bin = self.bin(key);
-        self.bins[bin].push_back((place, epoch));
+        let new = || Pile { lowest: key.clone(), places: SmallVec::new() };
+        let pile = self.piles.entry(((self.family)(key), epoch)).or_insert_with(new);
+        pile.places.push(place);
+        if *key < pile.lowest {
+            pile.lowest.clone_from(key);
+        }
     }
 
     pub fn reaches(&self, scope: Scope, from: &K, key: &K) -> bool {
@@ -53,28 +55,34 @@ impl<K> Unsorted<K> {
         }
     }
 
-    /// Every place that may hold a new row of this key's family.
-    pub fn near(&self, key: &K) -> impl Iterator<Item = Place> {
-        self.bins[self.bin(key)].iter().map(|(place, _)| *place)
+    fn piles_within(&self, scope: Scope, from: Option<&K>) -> RangeInclusive<(Family, u32)> {
+        let (first, last) = match (scope, from.map(self.family)) {
+            (Scope::Family, Some(family)) => (family, family),
+            (Scope::Owner, Some((owner, _))) => ((owner, 0), (owner, u32::MAX)),
+            _ => ((0, 0), (u64::MAX, u32::MAX)),
+        };
+        (first, 0)..=(last, u32::MAX)
     }
 
-    /// Takes out every place that may hold a new row within the scope.
-    pub fn take(&mut self, scope: Scope, from: Option<&K>) -> impl Iterator<Item = Place> + use<'_, K> {
-        let count = match scope {
-            Scope::Family => 1,
-            Scope::Owner => BINS_PER_OWNER,
-            Scope::Table => self.bins.len(),
-        };
-        let first = from.map_or(0, |from| self.bin(from) / count * count);
-        let bins = self.bins[first..][..count].iter_mut().filter(|bin| !bin.is_empty());
-        bins.flat_map(std::mem::take).map(|(place, _)| place)
+    /// Every place that may hold a new row of this key's family.
+    pub fn near(&self, key: &K) -> impl Iterator<Item = Place> {
+        let piles = self.piles.range(self.piles_within(Scope::Family, Some(key)));
+        piles.flat_map(|(_, pile)| &pile.places).copied()
+    }
+
+    /// Takes out every place that may hold a new row within the scope, and before `until`.
+    pub fn take<'a>(
+        &'a mut self,
+        scope: Scope,
+        from: Option<&K>,
+        until: Option<&'a K>,
+    ) -> impl Iterator<Item = Place> + use<'a, K> {
+        let is_reached = move |_: &_, pile: &mut Pile<K>| until.is_none_or(|until| pile.lowest < *until);
+        self.piles.extract_if(self.piles_within(scope, from), is_reached).flat_map(|(_, pile)| pile.places)
     }
 
     /// Forgets the rows that were added in this epoch or before.
     pub fn forget(&mut self, epoch: u32) {
-        for bin in &mut self.bins {
-            bin.drain(..bin.partition_point(|(_, added)| *added <= epoch));
-            bin.shrink_to(4 * bin.len());
-        }
+        self.piles.retain(|(_, added), _| *added > epoch);
     }
 }

@@ -144,12 +144,7 @@ impl Leader {
             let record = self.log.pop_front().unwrap();
             for change in record::changes(&record) {
                 let rows = &mut self.checkpoint.0.borrow_mut();
-                match change.unwrap() {
-                    Change::Put { key, value } | Change::Create { key, value } => {
-                        rows.insert(key.into(), value.into())
-                    }
-                    Change::Delete { key } => rows.remove(key),
-                };
+                change.unwrap().apply_to(rows);
             }
             if record::ends_epoch(&record) {
                 self.kernel.checkpointed();

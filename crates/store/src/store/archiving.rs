@@ -114,6 +114,8 @@ impl Store {
                 match change {
                     Change::Put { key, value } | Change::Create { key, value } => visit(key, value),
                     Change::Delete { key } => visit(key, &[]),
+                    // None has the store's own rows.
+                    Change::DeleteRange { .. } => true,
                 };
             }
         }

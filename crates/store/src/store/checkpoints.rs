@@ -117,6 +117,7 @@ impl Store {
         }
         let (position, members) =
             (position.expect("an epoch has an entry"), members.unwrap_or(header.members));
+        net.list_deleted(&tree.version(), &mut pace)?;
         net.sort(&mut pace);
         let mut draft = tree.draft(self.0.log.pace(self.0.log.ready_epochs() - 1))?;
         draft.wanted_bytes = self.wanted_bytes();

@@ -91,9 +91,17 @@ impl Restoring {
         let mut unseen = record::Writer::with_capacity(record.len());
         for change in record::changes(record) {
             let change = change.map_err(|_| Error::BadBackup("it has a malformed record"))?;
-            let (Change::Put { key, .. } | Change::Create { key, .. } | Change::Delete { key }) = change;
-            if self.ranges[self.ranges.partition_point(|(from, _)| **from <= *key) - 1].1 < index {
-                unseen.push(change);
+            let first = self.ranges.partition_point(|(from, _)| **from <= *change.key()) - 1;
+            let Change::DeleteRange { from, to } = change else {
+                (self.ranges[first].1 < index).then(|| unseen.push(change));
+                continue;
+            };
+            let starts = self.ranges[first..].iter().take_while(|(start, _)| **start < *to);
+            let ends = starts.clone().skip(1).map(|(end, _)| &end[..]).chain([to]);
+            for ((start, _), to) in
+                starts.zip(ends).filter(|((start, read_at), end)| *read_at < index && **start < **end)
+            {
+                unseen.push(Change::DeleteRange { from: from.max(start), to });
             }
         }
         Ok(unseen.finish(record::ends_epoch(record)).into_boxed_slice().into())
@@ -109,6 +117,7 @@ impl Restoring {
         let mut rows = store.0.rows.lock();
         let Rows { tree, net, .. } = &mut *rows;
         self.records.drain(..=last).rev().try_for_each(|record| net.add_earlier(&record, &mut pace))?;
+        net.list_deleted(&tree.version(), &mut pace)?;
         net.sort(&mut pace);
         let mut draft = tree.draft(pace)?;
         draft.checkpoint(net, &store.0.options, false)?;

@@ -100,6 +100,12 @@ impl GrowingFilter {
         }
     }
 
+    /// The first word that [`Self::may_have`] reads.
+    #[inline]
+    pub fn word_of(&self, hash: KeyHash) -> &AtomicU64 {
+        &self.0[hash.bucket_place(self.0.len())].0[0]
+    }
+
     #[inline]
     pub fn may_have(&self, hash: KeyHash) -> bool {
         self.words(hash).fold(0, |lacking, (word, bits)| lacking | (bits & !word.load(Relaxed))) == 0

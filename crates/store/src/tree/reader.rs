@@ -106,6 +106,11 @@ impl Reader {
         self.view.borrow_mut().in_mode(Mode::Wait).scan(from, from.is_empty(), visit)
     }
 
+    /// Says that these keys are about to be read, so that their misses in the processor's cache can overlap.
+    pub fn expect(&self, keys: &[&[u8]]) {
+        self.view.borrow().source.pages.zones.expect(keys);
+    }
+
     /// Like `get`, but never waits for the disk.
     pub fn try_get(&self, key: &[u8], found: &mut dyn FnMut(&[u8])) -> Result<Option<Miss>> {
         let view = &mut *self.view.borrow_mut();

@@ -97,6 +97,15 @@ impl Zones {
         is_absent
     }
 
+    /// Draws what [`Self::rule_out`] will read for these keys into the processor's cache.
+    pub(super) fn expect(&self, keys: &[&[u8]]) {
+        let ranges = self.ranges.read();
+        let word =
+            |key: &&[u8]| Some(ranges.zones[ranges.place_of(key)].as_ref()?.filter.word_of(KeyHash::of(key)));
+        let words: SmallVec<[_; 64]> = keys.iter().filter_map(word).collect();
+        std::hint::black_box(words.iter().fold(0, |all, word| all ^ word.load(Relaxed)));
+    }
+
     /// A search has found `key` absent.
     #[inline]
     pub(super) fn note_search(&self, key: &[u8]) {

@@ -28,12 +28,7 @@ pub fn put(key: &[u8], value: &[u8], ends_epoch: bool) -> Vec<u8> {
 
 pub fn apply(rows: &mut Rows, record: &[u8]) {
     for change in record::changes(record) {
-        match change.unwrap() {
-            Change::Put { key, value } | Change::Create { key, value } => {
-                rows.insert(key.into(), value.into())
-            }
-            Change::Delete { key } => rows.remove(key),
-        };
+        change.unwrap().apply_to(rows);
     }
 }
 
@@ -76,7 +71,10 @@ pub fn random_record(rng: &mut Rng, rows: &Rows) -> Vec<u8> {
         Some(value) => Change::Create { key, value },
         None => Change::Delete { key },
     });
-    record(changes, rng.u8(..5) == 0)
+    let (table, first) = (rng.u8(..3), rng.u64(..150));
+    let (from, to) = (&key(table, first), &key(table, first + rng.u64(1..60)));
+    let range = (rng.u8(..20) == 0).then_some(Change::DeleteRange { from, to });
+    record(range.into_iter().chain(changes), rng.u8(..5) == 0)
 }
 
 /// A store with a checkpoint and a tail, all synced.

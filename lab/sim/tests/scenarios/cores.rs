@@ -84,6 +84,7 @@ fn rows(record: &[u8]) -> Rows {
     let row = |change| match change {
         Change::Put { key, value } | Change::Create { key, value } => (key.to_vec(), Some(value.to_vec())),
         Change::Delete { key } => (key.to_vec(), None),
+        Change::DeleteRange { from, to } => (from.to_vec(), Some(to.to_vec())),
     };
     record::changes(record).map(Result::unwrap).map(row).collect()
 }

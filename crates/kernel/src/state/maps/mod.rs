@@ -5,7 +5,7 @@
 mod away;
 mod lent;
 
-use std::{array, mem, rc::Rc, sync::Arc};
+use std::{array, mem, ops::Range, rc::Rc, sync::Arc};
 
 use vatkeep_wire::record::{self, Change};
 
@@ -138,6 +138,24 @@ impl Maps {
         self.set(Some(place), key.clone(), None)
     }
 
+    /// The keys must have one owner.
+    pub fn expect(&mut self, keys: &[MapKey]) {
+        keys.first().into_iter().for_each(|first| self.shard(shard_of(first.0)).expect(keys));
+    }
+
+    /// The range must be within one map.
+    pub fn remove_all(&mut self, range: Range<MapKey>, keys: &[MapKey]) {
+        let nth = shard_of(range.start.0);
+        self.shard(nth).remove_all(range, keys);
+        self.rows -= keys.len() as u64;
+        self.unlogged |= 1 << nth;
+    }
+
+    /// The range must be within one map.
+    pub fn scan_range(&mut self, range: Range<&MapKey>, visit: impl FnMut(&MapKey, &Message) -> bool) {
+        self.shard(shard_of(range.start.0)).scan_until(Scope::Family, range.start, Some(range.end), visit);
+    }
+
     /// The scope must be within one owner.
     pub fn scan_within(&mut self, scope: Scope, from: &MapKey, visit: impl FnMut(&MapKey, &Message) -> bool) {
         assert!(!matches!(scope, Scope::Table));
@@ -162,7 +180,7 @@ impl Maps {
         if self.rows == 0 {
             return None;
         }
-        self.all_at_home().for_each(|shard| shard.sort_new_rows(Scope::Table, None));
+        self.all_at_home().for_each(|shard| shard.sort_new_rows(Scope::Table, None, None));
         let (unused, mut next) = (self.new_shard(), None);
         let recent = |start: &MapKey| {
             let indexes = self.home.iter().flatten().filter_map(|shard| shard.index.as_ref());
@@ -190,6 +208,7 @@ impl AnyTable for Maps {
     }
 
     fn set_rows(&mut self, rows: u64) {
+        self.all_at_home().for_each(|shard| shard.end_replay());
         let unseen_rows = rows - self.all_at_home().map(|shard| shard.cached_rows).sum::<u64>();
         self.all_at_home().for_each(|shard| shard.rows = shard.cached_rows + unseen_rows);
         (self.rows, self.unseen_rows) = (rows, unseen_rows);
@@ -204,8 +223,7 @@ impl AnyTable for Maps {
     }
 
     fn replay(&mut self, change: Change<'_>) -> Option<()> {
-        let (Change::Put { key, .. } | Change::Create { key, .. } | Change::Delete { key }) = change;
-        self.shard(shard_of(ObjectId::read(&mut key.get(1..)?)?)).replay(change)
+        self.shard(shard_of(ObjectId::read(&mut change.key().get(1..)?)?)).replay(change)
     }
 
     /// It keeps its own place in the pass, and says only whether there is more.

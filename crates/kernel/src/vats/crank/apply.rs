@@ -198,6 +198,11 @@ impl VatStep<'_> {
     }
 
     fn write_maps(&mut self, draft: &mut Draft) {
+        draft
+            .maps
+            .cleared
+            .drain(..)
+            .for_each(|cleared| self.db.maps.remove_all(cleared.range, &cleared.keys));
         let mut has_maps = None;
         for write in draft.maps.all.drain(..) {
             if may_be_grant(&write.key) {

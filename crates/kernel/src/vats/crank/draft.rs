@@ -23,6 +23,8 @@ use crate::{
 
 /// Up to this many handles are searched in place; more get an index.
 const SEARCHED_HANDLES: usize = 16;
+/// So many entries of a range take as long to remove as one takes to write.
+const CLEARED_PER_WRITE: usize = 4;
 
 /// What the crank has done to the reference behind a handle.
 pub(super) enum Change {
@@ -210,7 +212,8 @@ impl Draft {
     }
 
     pub fn map_writes(&self) -> usize {
-        self.maps.len() + self.checked_writes.len()
+        let cleared = self.maps.cleared.iter().map(|it| it.keys.len().div_ceil(CLEARED_PER_WRITE));
+        self.maps.len() + self.checked_writes.len() + cleared.sum::<usize>()
     }
 
     pub fn has_only_read(&self) -> bool {

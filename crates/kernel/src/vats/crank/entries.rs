@@ -10,13 +10,16 @@ use vatkeep_abi::{
 use super::{
     ground::Ground,
     host::{Crank, fault, lend},
+    map_writes::Cleared,
 };
-use crate::state::{Cold, MapKey, ObjectId, Tail};
+use crate::state::{Cold, EXPECTED_ROWS, MapKey, ObjectId, Tail};
 
 /// A seek that passes more removed entries than this is remembered.
 const FEW_SKIPPED: usize = 4;
-/// The least that an entry of a range counts for against the crank's bytes.
-const LEAST_REMOVAL_BYTES: usize = 64;
+/// What an entry of a range counts for against the crank's bytes.
+const REMOVAL_BYTES: usize = size_of::<MapKey>();
+/// Fewer are removed one by one.
+const LEAST_CLEARED: usize = 8;
 
 impl<G: Ground> Crank<'_, G> {
     #[inline(always)]
@@ -45,7 +48,7 @@ impl<G: Ground> Crank<'_, G> {
             self.draft.bytes += body.len();
             return Ok(Some(Value { body, refs: &self.draft.lent_refs }));
         }
-        if key.0.0 >= self.draft.first_new_id {
+        if key.0.0 >= self.draft.first_new_id || self.draft.maps.is_cleared(key) {
             return Ok(None);
         }
         Ok(self.ground.map_entry(key)?.map(|stored| lend(self.draft, stored)))
@@ -63,10 +66,13 @@ impl<G: Ground> Crank<'_, G> {
         }
         self.draft.lent_entries.clear();
         let mut is_cold = false;
-        for key in &keys {
+        for (nth, key) in keys.iter().enumerate() {
+            if nth % EXPECTED_ROWS == 0 && keys.len() > 1 {
+                self.ground.expect_entries(&keys[nth..keys.len().min(nth + EXPECTED_ROWS)]);
+            }
             let found = match self.draft.maps.find(key) {
                 Some(place) => self.draft.maps.all[place].value.as_ref(),
-                None if key.0.0 >= self.draft.first_new_id => None,
+                None if key.0.0 >= self.draft.first_new_id || self.draft.maps.is_cleared(key) => None,
                 None => self.ground.map_entry(key).inspect_err(|_| is_cold = true).unwrap_or(None),
             };
             packed::push(
@@ -85,30 +91,39 @@ impl<G: Ground> Crank<'_, G> {
 
     /// It changes nothing if it misses, since a crank that runs aside then asks again.
     pub(super) fn remove_entries(&mut self, range: Range<MapKey>, most: usize) -> Result<u32, Fault> {
-        let most = most.min(self.ground.limits().crank_bytes / LEAST_REMOVAL_BYTES);
+        let most = most.min(self.ground.limits().crank_bytes / REMOVAL_BYTES + 1);
         let start = self.draft.maps.past_gap(&range.start).unwrap_or(&range.start).clone();
-        let drafted = self.draft.maps.starting_at(&start, true).take_while(|write| write.key < range.end);
-        let mut keys =
-            Vec::from_iter(drafted.filter(|it| it.value.is_some()).take(most).map(|it| it.key.clone()));
-        let (drafted, mut passed) = (keys.len(), 0);
-        self.ground.walk_map(&start, |key| {
-            let goes_on = *key < range.end && keys.len() - drafted < most;
-            passed += 1;
-            keys.extend((goes_on && self.draft.maps.find(key).is_none()).then(|| key.clone()));
-            goes_on
+        if most == 0 || start >= range.end {
+            return Ok(0);
+        }
+        let writes = self.draft.maps.starting_at(&start, true).take_while(|write| write.key < range.end);
+        let writes = writes.inspect(|_| self.draft.bytes += 8).filter(|write| write.value.is_some());
+        let mut drafted = Vec::from_iter(writes.take(most).map(|write| write.key.clone()));
+        let (mut stored, mut bytes, mut is_plain) = (Vec::new(), 0, true);
+        let (maps, has_writes) = (&self.draft.maps, self.draft.maps.len() > 0);
+        self.ground.walk_range(&start..&range.end, |key, value| {
+            let is_hidden = has_writes && maps.find(key).is_some() || maps.is_cleared(key);
+            is_plain &= !is_hidden && value.slots.is_empty() && key.2 == ObjectId(0);
+            self.draft.bytes += if is_hidden { 8 } else { REMOVAL_BYTES };
+            bytes += key.3.len() as u64 + value.size_bytes();
+            stored.extend((!is_hidden).then(|| key.clone()));
+            stored.len() < most
         })?;
-        if drafted > 0 {
-            keys.sort_unstable();
-            keys.truncate(most);
+        self.check_bytes()?;
+        while stored.len() + drafted.len() > most {
+            _ = if stored.last() > drafted.last() { stored.pop() } else { drafted.pop() };
         }
-        self.draft.bytes += 8 * passed;
-        self.draft.questions += 1 + keys.len();
-        let (count, last) = (keys.len(), keys.last().cloned());
-        for key in keys {
-            self.charge(key.3.len())?;
-            self.draft.maps.set(key, None);
+        let Some(last) = stored.last().max(drafted.last()) else { return Ok(0) };
+        let (count, end) =
+            (stored.len() + drafted.len(), (last.0, last.1, last.2, [&last.3[..], &[0]].concat().into()));
+        self.draft.questions += count;
+        let is_apart = self.draft.maps.next_cleared(&start).is_none_or(|next| end <= next.range.start);
+        if is_plain && is_apart && stored.len() >= LEAST_CLEARED && end.2 == ObjectId(0) {
+            let keys = std::mem::take(&mut stored);
+            self.draft.maps.add_cleared(Cleared { range: start..end.clone(), keys, bytes });
         }
-        last.into_iter().for_each(|last| self.draft.maps.note_gap(range.start.clone()..last));
+        stored.into_iter().chain(drafted).for_each(|key| self.draft.maps.set(key, None));
+        self.draft.maps.note_gap(range.start..end);
         Ok(count as u32)
     }
 
@@ -129,7 +144,9 @@ impl<G: Ground> Crank<'_, G> {
             if next.as_ref().is_some_and(|drafted| drafted <= key) {
                 return false;
             }
-            let hidden = (!takes_start && key == start) || self.draft.maps.find(key).is_some();
+            let hidden = (!takes_start && key == start)
+                || self.draft.maps.find(key).is_some()
+                || self.draft.maps.is_cleared(key);
             if !hidden {
                 next = Some(key.clone());
             }

@@ -1,5 +1,7 @@
 //! What a crank reads under its draft: the kernel itself, or the rows that it has lent to a [stint](super::stint).
 
+use std::ops::Range;
+
 use vatkeep_abi::{Code, Fault, Handle, Rejection};
 
 use super::draft::{Change, Draft};
@@ -50,6 +52,14 @@ pub(super) trait Ground {
     fn map_entry(&mut self, key: &MapKey) -> Result<Option<&Message>, Cold>;
     /// Shows `visit` each key of a map from `from` on, until it returns false.
     fn walk_map(&mut self, from: &MapKey, visit: impl FnMut(&MapKey) -> bool) -> Result<(), Cold>;
+    /// The same for the entries of a range within one map.
+    fn walk_range(
+        &mut self,
+        range: Range<&MapKey>,
+        visit: impl FnMut(&MapKey, &Message) -> bool,
+    ) -> Result<(), Cold>;
+    /// A hint that these entries of one map are about to be read.
+    fn expect_entries(&mut self, _keys: &[MapKey]) {}
     fn alarm_kinds(&mut self, vat: VatId) -> Result<Option<&Vec<AlarmKind>>, Cold>;
     fn has_suspended_calls(&mut self, vat: VatId) -> bool;
 
@@ -178,6 +188,18 @@ impl Ground for VatStep<'_> {
 
     fn walk_map(&mut self, from: &MapKey, mut visit: impl FnMut(&MapKey) -> bool) -> Result<(), Cold> {
         self.unless_missed(|step| step.db.maps.scan_within(Scope::Family, from, |key, _| visit(key)))
+    }
+
+    fn walk_range(
+        &mut self,
+        range: Range<&MapKey>,
+        visit: impl FnMut(&MapKey, &Message) -> bool,
+    ) -> Result<(), Cold> {
+        self.unless_missed(|step| step.db.maps.scan_range(range, visit))
+    }
+
+    fn expect_entries(&mut self, keys: &[MapKey]) {
+        self.db.maps.expect(keys);
     }
 
     fn alarm_kinds(&mut self, vat: VatId) -> Result<Option<&Vec<AlarmKind>>, Cold> {

@@ -64,7 +64,8 @@ impl VatStep<'_> {
             || self.returns_open_promise(ending)
             || changes().any(|change| matches!(change, Change::Created { .. } | Change::Opened { .. }))
             || draft.acts.iter().any(|act| self.adds_a_row(act));
-        let mut removes = changes().any(|change| matches!(change, Change::Revoked))
+        let mut removes = !draft.maps.cleared.is_empty()
+            || changes().any(|change| matches!(change, Change::Revoked))
             || draft.acts.iter().any(|act| matches!(act, Act::Resolve(..) | Act::Answer(..)));
         for write in &draft.maps.all {
             adds |= write.value.is_some() && write.stored.is_none();
@@ -131,11 +132,11 @@ impl VatStep<'_> {
         for write in &draft.maps.all {
             let entry_bytes = |value: &Message| write.key.3.len() as u64 + value.size_bytes();
             added += write.value.as_ref().map_or(0, entry_bytes);
-            if write.stored.is_some() {
+            if write.stored.is_some() && !draft.maps.is_cleared(&write.key) {
                 freed += self.db.maps.get(&write.key).map_or(0, entry_bytes);
             }
         }
-        (added, freed)
+        (added, freed + draft.maps.cleared.iter().map(|it| it.bytes).sum::<u64>())
     }
 
     fn is_from_peer(&mut self, reply: ReplyTo) -> bool {

@@ -36,8 +36,18 @@ pub(super) struct EntryHolds {
     pub new: Option<Slots>,
 }
 
+/// Stored entries with no references that are removed together, before any write is made.
+pub(super) struct Cleared {
+    pub range: Range<MapKey>,
+    /// All that the range has.
+    pub keys: Vec<MapKey>,
+    pub bytes: u64,
+}
+
 #[derive(Default)]
 pub(super) struct MapWrites {
+    /// In order, and apart.
+    pub cleared: Vec<Cleared>,
     pub all: Vec<MapWrite>,
     pub hasher: FixedState,
     /// The hash and place of each, once there are many.
@@ -63,6 +73,7 @@ impl MapWrites {
         }
         self.sifted = [0; BINS];
         self.gaps.clear();
+        self.cleared.clear();
     }
 
     #[inline]
@@ -102,6 +113,21 @@ impl MapWrites {
                 }
             }
         }
+    }
+
+    /// Whether the entry has been removed with its range. A write to its key comes later.
+    #[inline]
+    pub fn is_cleared(&self, key: &MapKey) -> bool {
+        !self.cleared.is_empty() && self.next_cleared(key).is_some_and(|next| next.range.start <= *key)
+    }
+
+    /// The first that ends after `key`.
+    pub fn next_cleared(&self, key: &MapKey) -> Option<&Cleared> {
+        self.cleared.get(self.cleared.partition_point(|it| it.range.end <= *key))
+    }
+
+    pub fn add_cleared(&mut self, cleared: Cleared) {
+        self.cleared.insert(self.cleared.partition_point(|it| it.range.end <= cleared.range.start), cleared);
     }
 
     /// Where the gap that has `key` ends.

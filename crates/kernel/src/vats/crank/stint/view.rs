@@ -342,6 +342,15 @@ impl Ground for View<'_> {
         Ok(())
     }
 
+    /// Only the kernel removes ranges.
+    fn walk_range(
+        &mut self,
+        _: std::ops::Range<&MapKey>,
+        _: impl FnMut(&MapKey, &Message) -> bool,
+    ) -> Result<(), Cold> {
+        self.stumped_if(true)
+    }
+
     fn alarm_kinds(&mut self, vat: VatId) -> Result<Option<&Vec<AlarmKind>>, Cold> {
         let read = self.snapshot.alarm_kinds.read_for(&vat, &mut self.overlay.alarm_kinds, self.storage);
         read.inspect_err(|_| self.is_stumped = true)
