@@ -265,8 +265,8 @@ fn a_scan_of_one_family_sorts_only_its_rows_and_later_writes_are_not_sorted() {
     (0..64).for_each(|key| rig.table.create(key, key));
     rig.table.scan_within(Scope::Family, &5, |_, _| true);
     (64..128).for_each(|key| rig.table.create(key, key));
-    // A shard has few bins, and one other family shares this one's.
-    assert_eq!(rig.table.index, Some([4, 5, 6, 7, 52, 53, 54, 55].into()));
+    rig.table.scan_until(Scope::Family, &8, Some(&8), |_, _| true);
+    assert_eq!(rig.table.index, Some([4, 5, 6, 7].into()));
 }
 
 #[test]

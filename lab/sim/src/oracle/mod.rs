@@ -278,6 +278,12 @@ impl Oracle {
         );
     }
 
+    /// The numbers of an object's entries within a range.
+    pub fn numbers(&self, owner: Id, range: std::ops::Range<u32>) -> Vec<u32> {
+        let has = |number: &u32| self.cells.contains_key(&Cell { owner, place: Place::Numbered(*number) });
+        range.filter(has).collect()
+    }
+
     /// A scan of all of an object's map found these places.
     pub fn check_scan(&self, owner: Id, found: &[Place]) {
         let all =

@@ -4,7 +4,9 @@
 use std::fmt;
 
 use vatkeep_abi::{
-    Code, Deadline, Effect, Fault, Handle, Host, Key, MapId, Moment, REF_BODY, Settled, Time, Value, ValueBuf,
+    Code, Deadline, Effect, Fault, Handle, Host, Key, MapId, Moment, REF_BODY, Settled, Time, Value,
+    ValueBuf,
+    packed::{self, Item},
 };
 
 use vatkeep_kernel::Limits;
@@ -297,6 +299,42 @@ impl<'a> Crank<'a> {
 
     pub fn numbered(&mut self, owner: Ref, number: u32) -> Option<Vec<Ref>> {
         self.get_at(owner, Key { object: None, bytes: &number.to_be_bytes() }, Place::Numbered(number))
+    }
+
+    /// Whether each has an entry.
+    pub fn has_numbered(&mut self, owner: Ref, numbers: &[u32]) -> Vec<bool> {
+        let mut keys = Vec::new();
+        numbers.iter().for_each(|number| packed::push(&mut keys, Item::Bytes(&number.to_be_bytes())));
+        let entries = sure(self.host.map_get_many(map_of(owner), &keys)).body.to_vec();
+        let mut rest = &entries[..];
+        let has = |&number: &u32| match packed::take(&mut rest).expect("each key has an answer") {
+            Item::Bytes(body) => {
+                let (payload, _) = self.unpack(Value { body, refs: &[] });
+                let cell = Cell { owner: owner.id(), place: Place::Numbered(number) };
+                self.stage.oracle.check_read(cell, Some(payload.number));
+                true
+            }
+            // A cold one looks absent, and then this ends the crank.
+            item => {
+                let has = self.numbered(owner, number).is_some();
+                assert_eq!(has, item == Item::Apart, "state: entry {number} of {owner:?} was {item:?}");
+                has
+            }
+        };
+        numbers.iter().map(has).collect()
+    }
+
+    pub fn remove_numbered(&mut self, owner: Ref, range: std::ops::Range<u32>, most: u32) {
+        self.stage.say(format_args!("  removes up to {most} of {range:?} from {owner:?}"));
+        let [from, to] = [range.start, range.end].map(u32::to_be_bytes);
+        let [from, to] = [&from, &to].map(|bytes| Key { object: None, bytes });
+        let removed = sure(self.host.map_remove_range(map_of(owner), from, to, most)) as usize;
+        let mut numbers = self.stage.oracle.numbers(owner.id(), range);
+        numbers.truncate(most as usize);
+        assert_eq!(removed, numbers.len(), "state: a range of {owner:?} had another count");
+        for number in numbers {
+            self.stage.oracle.write(Cell { owner: owner.id(), place: Place::Numbered(number) }, None);
+        }
     }
 
     pub fn set_keyed(&mut self, owner: Ref, key: Ref, refs: Option<&[Ref]>) {

@@ -7,6 +7,7 @@ mod backups;
 mod barrier;
 mod batches;
 mod bystanders;
+mod claims;
 mod clocks;
 mod cold;
 mod copies;
