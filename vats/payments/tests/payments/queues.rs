@@ -514,3 +514,15 @@ fn accounts_that_wait_for_one_limit_share_their_tries_and_are_paid_as_it_has_roo
     });
     assert!(cranks[1] < 2 * cranks[0], "{cranks:?}");
 }
+
+#[test]
+#[should_panic = "each waits for the one before"]
+fn known_issue_an_accounts_funded_queue_is_paid_one_at_a_time() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "first", "bo@south", 1);
+    world.cut(scheme.centre.kernel, scheme.kernels[1]);
+    (0..20).for_each(|nth| scheme.queue_to(&nth.to_string(), "south", 1, 0));
+    world.advance(Duration::from_secs(1));
+    assert!(scheme.ledgers[0].balance(1).wait().unwrap().held > 1, "each waits for the one before");
+}
