@@ -12,20 +12,21 @@ pub(super) type Backlogs = Lookup<VatId, Backlog>;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// Each call's stream, after how many of the vat's tasks since the boot come before it.
-    calls: VecDeque<(u64, StreamId)>,
-    /// None is 0.
-    by_stream: Lookup<StreamId, usize>,
+    /// For each task: how many of the vat's since the boot come before it, its stream, and how many calls it carries.
+    tasks: VecDeque<(u64, StreamId, u64)>,
+    /// These count calls. None is 0.
+    by_stream: Lookup<StreamId, u64>,
+    waiting: u64,
     served: u64,
     pressure: Pressure,
 }
 
 impl Backlog {
     fn forget_taken(&mut self, tasks_taken: u64) {
-        while let Some((_, stream)) = self.calls.pop_front_if(|(before, _)| *before < tasks_taken) {
-            self.served += 1;
+        while let Some((_, stream, calls)) = self.tasks.pop_front_if(|(before, ..)| *before < tasks_taken) {
+            (self.served, self.waiting) = (self.served + calls, self.waiting - calls);
             match self.by_stream.get_mut(&stream) {
-                Some(count @ 2..) => *count -= 1,
+                Some(count) if *count > calls => *count -= calls,
                 _ => _ = self.by_stream.remove(&stream),
             }
         }
@@ -33,15 +34,16 @@ impl Backlog {
 }
 
 impl ClientStep<'_> {
-    /// A call is about to go this way.
-    pub(super) fn note_queued(&mut self, stream: StreamId, way: Way) {
+    /// So many calls are about to go this way, as one task.
+    pub(super) fn note_queued(&mut self, stream: StreamId, way: Way, calls: u64) {
         let Way::Vat(id, _) = way else { return };
         let vat = &self.vats[id];
-        if vat.queue().entries >= FEW_ENTRIES {
+        if vat.queue().entries * calls >= FEW_ENTRIES {
             let backlog = self.clients.backlogs.entry(id).or_default();
             backlog.forget_taken(vat.tasks_taken);
-            backlog.calls.push_back((vat.tasks_taken + vat.queue().entries, stream));
-            *backlog.by_stream.entry(stream).or_default() += 1;
+            backlog.tasks.push_back((vat.tasks_taken + vat.queue().entries, stream, calls));
+            backlog.waiting += calls;
+            *backlog.by_stream.entry(stream).or_default() += calls;
         }
     }
 
@@ -49,12 +51,13 @@ impl ClientStep<'_> {
     pub(super) fn is_flooding(&mut self, stream: StreamId, vat: VatId) -> bool {
         let Some(backlog) = self.clients.backlogs.get_mut(&vat) else { return false };
         backlog.forget_taken(self.vats[vat].tasks_taken);
-        let Backlog { calls, by_stream, served, pressure } = backlog;
-        if calls.is_empty() {
-            calls.shrink_to(1024);
+        let Backlog { tasks, by_stream, waiting, served, pressure } = backlog;
+        if tasks.is_empty() {
+            tasks.shrink_to(1024);
         }
         // As at the door, the head is being served.
-        pressure.refuses(self.clock.now.steady_us, calls.len().saturating_sub(1) as u64, *served)
-            && by_stream.get(&stream).is_some_and(|own| 2 * own * by_stream.len() >= calls.len())
+        let length = *waiting - tasks.front().map_or(0, |(.., calls)| *calls);
+        pressure.refuses(self.clock.now.steady_us, length, *served)
+            && by_stream.get(&stream).is_some_and(|own| 2 * own * by_stream.len() as u64 >= *waiting)
     }
 }

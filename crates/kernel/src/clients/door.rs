@@ -448,7 +448,7 @@ impl ClientStep<'_> {
         let call =
             Call { method, args, reply: ReplyTo::Promise(result), caller: None, sender: None, items: 0 };
         self.note_call(asked.operator, asked.url, way, &call, result);
-        self.note_queued(stream, way);
+        self.note_queued(stream, way, 1);
         self.mail.vats.push_back(ToVats::Call { way, call, result, key });
     }
 

@@ -163,7 +163,7 @@ impl ClientStep<'_> {
             sender: None,
             items: joining.keys.len() as u8,
         };
-        self.note_queued(stream, way);
+        self.note_queued(stream, way, call.items.into());
         self.mail.vats.push_back(ToVats::Batch { way, call, keys: joining.keys.into() });
     }
 }

@@ -6,6 +6,7 @@
 //! One stall says nothing of how fast a queue is served, but stalls that recur are its speed. So a gap in service
 //! counts for no longer than the longest before it.
 
+use super::Delay;
 use super::tuning::{
     CHECK_US, KEPT_US, LONGEST_ROUND_TRIP_US, LONGEST_US, RESERVE, STANDING_CHECKS, TARGET_US, USUAL_GAP_US,
     WIDENING_TRIPS,
@@ -137,29 +138,8 @@ impl Pressure {
 #[derive(Default)]
 pub(crate) struct OutboxPressure {
     queue: Pressure,
-    unqueued: Stopwatch,
-    within_limit: Stopwatch,
-}
-
-/// Times one entry at a time, until it is acknowledged.
-#[derive(Default)]
-struct Stopwatch {
-    /// The entry, and when it joined.
-    timed: Option<(u64, u64)>,
-    last_us: u64,
-}
-
-impl Stopwatch {
-    /// The pair's next entry is timed if `may_start`, unless another still is. Returns what the last took.
-    fn read(&mut self, now_us: u64, pair: &Pair, may_start: bool) -> u64 {
-        if let Some((_, joined_us)) = self.timed.take_if(|(entry, _)| *entry <= pair.row.acknowledged) {
-            self.last_us = now_us - joined_us;
-        }
-        if may_start {
-            self.timed.get_or_insert((pair.row.sent + 1, now_us));
-        }
-        self.last_us
-    }
+    unqueued: Delay,
+    within_limit: Delay,
 }
 
 /// How many entries like those of this outbox make a short one. A long entry may carry hundreds of calls.
@@ -175,13 +155,15 @@ impl OutboxPressure {
         let is_long =
             self.queue.refuses_past(short_entries, now_us, pair.outbox_growth(), pair.row.acknowledged);
         let is_short = pair.link.is_some() && pair.outbox().entries <= short_entries;
-        let trip_us = self.unqueued.read(now_us, pair, is_short).min(LONGEST_ROUND_TRIP_US);
+        let (served, next) = (pair.row.acknowledged, pair.row.sent + 1);
+        let trip_us =
+            self.unqueued.read_us(now_us, served, is_short.then_some(next)).min(LONGEST_ROUND_TRIP_US);
         let mut allowed_us = 3 * trip_us + WIDENING_TRIPS * trip_us.saturating_sub(KEPT_US);
         if self.queue.is_shedding(now_us) {
-            allowed_us =
-                allowed_us.max(2 * self.within_limit.read(now_us, pair, !is_long).saturating_sub(KEPT_US));
+            let within_us = self.within_limit.read_us(now_us, served, (!is_long).then_some(next));
+            allowed_us = allowed_us.max(2 * within_us.saturating_sub(KEPT_US));
         } else {
-            self.within_limit = Stopwatch::default();
+            self.within_limit = Delay::default();
         }
         is_long && waited_us >= allowed_us
     }

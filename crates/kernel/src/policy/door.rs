@@ -10,12 +10,10 @@ use crate::{
     graph::Way,
     limits::{PEER_GROWTH_ENTRIES, SHORT_ENTRIES},
     load::OutboxPressure,
+    load::tuning::SILENT_CUT_US,
     state::{PairId, VatId},
     waits::Reason,
 };
-
-/// A link that is cut in silence still counts as up for 0.9 s, with the default settings.
-const SILENT_CUT_US: u64 = 1_500_000;
 
 impl Policy<'_> {
     pub fn admit_new_rows(&self) -> Result<(), Busy> {

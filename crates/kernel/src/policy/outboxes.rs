@@ -4,17 +4,10 @@ use vatkeep_abi::{Code, Effect, Rejection};
 
 use super::Policy;
 use crate::{
+    load::tuning::{SCATTER_FACTOR, SHOWN_FULL_US, WARY_SHARE},
     peers::{ANSWERS_SHARE, LEAST_PATIENCE_MS},
     state::{Load, PairId, VatId},
 };
-
-/// Answers from several peers reach their calls out of order, and cost this many times as much.
-const SCATTER_FACTOR: u64 = 3;
-/// Once an entry has waited longer than a call's span, the call needs the wait to be within this share of it. The
-/// clients that were refused meanwhile all come back at once, and would otherwise queue up to the whole span again.
-const WARY_SHARE: u64 = 4;
-/// How long an outbox shows as full after it has refused a call for its delay.
-const BEHIND_US: u64 = 2_000_000;
 
 impl Policy<'_> {
     /// Whether new work may add `load` to this outbox, and so `total` to all of them.
@@ -32,7 +25,7 @@ impl Policy<'_> {
         let next = Load { entries: 1, bytes: pair.refused_bytes.get() };
         let cost = Load { entries: self.peers.outbox_cost(id), bytes: 0 };
         let is_behind =
-            pair.refused_at_us.get().is_some_and(|at_us| self.clock.now.steady_us < at_us + BEHIND_US)
+            pair.refused_at_us.get().is_some_and(|at_us| self.clock.now.steady_us < at_us + SHOWN_FULL_US)
                 && pair.outbox().entries > 0;
         let is_full = is_behind || !self.outbox_fits(id, next, next) || self.is_overcommitted(id);
         let percent = pair.outbox().percent_of(most.entries, most.bytes);

@@ -3,7 +3,8 @@
 use crate::{
     Crew, Kernel, Meter, Pace,
     limits::{GROUP_END_NS, GROUP_END_ROUNDS, GROUP_END_WORK_US},
-    schedule::{Demand, Outlook, ScheduleStep, Source, TURN_NS},
+    load::tuning::TURN_NS,
+    schedule::{Demand, Outlook, ScheduleStep, Source},
     state::VatId,
     vats::VatStep,
     waits::{Reason, Step},

@@ -7,19 +7,11 @@
 use std::collections::BTreeSet;
 
 use super::{Pace, Source, Usual};
-use crate::{Lookup, load::tuning::PLAIN_ENTRY_NS};
-
-/// How long a source runs before the next is chosen. A step is never interrupted.
-pub(crate) const TURN_NS: u64 = 60_000;
-/// A backlog keeps its lane until it has been served this much more than the next. Passing among 300 peers at every
-/// turn would make each batch log, acknowledge and grant credit to dozens of them.
-pub(super) const RUN_NS: u64 = 1_000_000;
-/// Someone is waiting for the batch that serves a queue this short.
-const SHORT_ENTRIES: u64 = 256;
-/// A queue that holds this much work cannot be served promptly.
-const FLOOD_NS: u64 = 60_000_000;
-/// Nor can others be, beside steps that take this long.
-const COSTLY_NS: u64 = 300_000;
+use crate::{
+    Lookup,
+    limits::SHORT_ENTRIES,
+    load::tuning::{COSTLY_NS, FLOOD_NS, PLAIN_ENTRY_NS, RUN_NS},
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub(super) enum Lane {

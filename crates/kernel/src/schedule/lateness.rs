@@ -3,17 +3,8 @@
 //! Short batches and the live lane's share keep other calls prompt during a drain, and slow it. The 60 s are a promise and
 //! promptness is not, so a kernel that is late gives that up.
 
+use crate::load::tuning::{BACKLOG_RESET_US, BACKLOG_US, DRAIN_AIM_US, LATENESS_SAMPLE_US, SENT_PER_TAKEN};
 use crate::peers::Pair;
-
-const SAMPLE_US: u64 = 1_000_000;
-/// A drain is late once its entries alone would take it this far. Batches and other calls have the rest of the 60 s.
-const AIM_US: u64 = 40_000_000;
-/// Less work than this is no backlog.
-const BACKLOG_US: u64 = 200_000;
-/// A backlog that is back within this long was only hidden by a reset or a stall, and its drain goes on.
-const RESET_US: u64 = 12_000_000;
-/// An entry that will have no answer, such as a drop, need only be sent. This many of them cost as much as one that is taken.
-const SENT_PER_TAKEN: u64 = 8;
 
 pub(super) fn has_lost_promises(pair: &Pair) -> bool {
     pair.has_ended() && pair.row.awaited > 0
@@ -37,7 +28,7 @@ pub(super) struct Lateness {
 
 impl Lateness {
     pub fn is_due(&self, now_us: u64) -> bool {
-        now_us >= self.sampled_us + SAMPLE_US
+        now_us >= self.sampled_us + LATENESS_SAMPLE_US
     }
 
     /// Whether the kernel is late, with this much work waiting in its vats, on the links that are up and at pairs that have ended.
@@ -46,9 +37,9 @@ impl Lateness {
         if waiting_us < BACKLOG_US {
             return false;
         }
-        let earlier = self.seen_us.filter(|(_, last_us)| now_us <= last_us + RESET_US);
+        let earlier = self.seen_us.filter(|(_, last_us)| now_us <= last_us + BACKLOG_RESET_US);
         let first_us = earlier.map_or(now_us, |(first_us, _)| first_us);
         self.seen_us = Some((first_us, now_us));
-        (now_us - first_us).saturating_add(waiting_us) >= AIM_US
+        (now_us - first_us).saturating_add(waiting_us) >= DRAIN_AIM_US
     }
 }

@@ -14,8 +14,8 @@ mod pacing;
 mod tests;
 
 pub(crate) use bulk::{Usual, extra_calls};
+pub(crate) use lanes::Demand;
 use lanes::{Backlog, Lane, Lanes, Turn};
-pub(crate) use lanes::{Demand, TURN_NS};
 pub(crate) use outlook::Outlook;
 pub(crate) use pacing::Pacers;
 
@@ -25,6 +25,11 @@ use crate::{
     admin::TimeSpent,
     clients::Clients,
     clock::Clock,
+    load::Delay,
+    load::tuning::{
+        BRIEF_ABSENCE_ENTRIES, BRIEF_ABSENCE_MS, OVERDUE_US, STUCK_US, TURNS_PER_EVICTION,
+        TURNS_PER_LATE_EVICTION, UNSTUCK_US,
+    },
     peers::{Pair, Peers},
     state::{PairId, VatId},
     vats::Vats,
@@ -33,19 +38,6 @@ use crate::{
 
 pub use meter::Meter;
 pub(crate) use meter::Stopwatch;
-
-/// Eviction from the row cache gets one part of the thread for this many that turns get, or fewer once it is behind.
-const TURNS_PER_EVICTION: u64 = 24;
-const TURNS_PER_LATE_EVICTION: u64 = 4;
-/// A peer that is back this soon with no more than this, as after a failover at either end, is still a live one. Callers
-/// have not stopped needing it, and would add to its backlog faster than a peer that is catching up may clear one.
-const BRIEF_ABSENCE_MS: u64 = 2500;
-const BRIEF_ABSENCE_ENTRIES: u64 = 4096;
-/// How long a crowd may be stuck before it yields to any backlog, and the break that starts that time again.
-const STUCK_US: u64 = 4_000_000;
-const UNSTUCK_US: u64 = 2_000_000;
-/// A stream that may have answers goes first once its entries wait this long.
-const OVERDUE_US: u64 = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Debug)]
 pub(crate) enum Source {
@@ -82,27 +74,14 @@ struct Standing {
     delay: Delay,
 }
 
-/// How long a peer's entries wait to be taken. The newest is followed until it has been, and then the newest again.
-#[derive(Clone, Copy, Default)]
-struct Delay {
-    entry: u64,
-    since_us: u64,
-    last_us: u64,
-}
-
-impl Delay {
-    fn read_us(&mut self, pair: &Pair, now_us: u64) -> u64 {
-        let (taken, waiting) = (pair.row.received, pair.inbound_entries());
-        if waiting == 0 {
-            *self = Self::default();
-            return 0;
-        }
-        if taken >= self.entry {
-            let last_us = if self.entry > 0 { now_us - self.since_us } else { 0 };
-            *self = Self { entry: taken + waiting, since_us: now_us, last_us };
-        }
-        self.last_us.max(now_us - self.since_us)
+/// How long a peer's entries wait to be taken.
+fn inbound_delay_us(delay: &mut Delay, pair: &Pair, now_us: u64) -> u64 {
+    let (taken, waiting) = (pair.row.received, pair.inbound_entries());
+    if waiting == 0 {
+        *delay = Delay::default();
+        return 0;
     }
+    delay.read_us(now_us, taken, Some(taken + waiting)).max(delay.so_far_us(now_us))
 }
 
 #[derive(Default)]
@@ -244,7 +223,7 @@ impl<'a> ScheduleStep<'a> {
     fn lane_of_peer(&mut self, id: PairId) -> Lane {
         let (is_catching_up, pair) = (self.is_catching_up(id), &self.peers[id]);
         let delay = &mut self.scheduler.standings.entry(id).or_default().delay;
-        match delay.read_us(pair, self.clock.now.steady_us) {
+        match inbound_delay_us(delay, pair, self.clock.now.steady_us) {
             _ if is_catching_up => Lane::CatchingUp,
             OVERDUE_US.. if pair.row.awaited > 0 => Lane::Answers,
             _ => Lane::Live,

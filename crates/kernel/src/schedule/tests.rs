@@ -1,5 +1,8 @@
 use super::{lanes::*, lateness::Lateness, *};
-use crate::Lookup;
+use crate::{
+    Lookup,
+    load::tuning::{RUN_NS, TURN_NS},
+};
 
 const LIVE_PEER: Source = Source::Peer(PairId(1000));
 const ENTRY_NS: u64 = 4000;

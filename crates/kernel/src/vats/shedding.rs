@@ -5,16 +5,7 @@
 
 use std::{cell::Cell, collections::VecDeque};
 
-/// A vat sheds the calls that have waited this long.
-const SHED_US: u64 = 30_000_000;
-/// Past this wait, calls that have begun may overtake.
-const DELAYED_US: u64 = 500_000;
-/// A brief queue ends within these times: from now, and from when a backlog began to fill it.
-const BRIEF_US: (u64, u64) = (20_000_000, 45_000_000);
-/// Arrivals are timed to within this.
-const GRAIN_US: u64 = 100_000;
-/// The time before one task counts for at most this, so that a pause sheds little. It is longer than any throttle for fuel.
-const LONGEST_TASK_US: u64 = 5_000_000;
+use crate::load::tuning::{ARRIVAL_GRAIN_US, BRIEF_QUEUE_US, DELAYED_US, LONGEST_TASK_US, SHED_US};
 
 /// Kept only while the vat has a queue that has outlasted a batch.
 pub(crate) struct Shedding {
@@ -45,7 +36,7 @@ impl Shedding {
         self.tasks += 1;
         self.spent_us += took_us.min(LONGEST_TASK_US);
         while self.arrivals.pop_front_if(|(_, come)| *come <= self.tasks).is_some() {}
-        if self.arrivals.back().is_none_or(|(at_us, _)| at_us + GRAIN_US <= self.spent_us) {
+        if self.arrivals.back().is_none_or(|(at_us, _)| at_us + ARRIVAL_GRAIN_US <= self.spent_us) {
             self.arrivals.push_back((self.spent_us, self.tasks + entries));
         }
     }
@@ -57,10 +48,10 @@ impl Shedding {
 
     pub fn is_brief(&self, entries: u64) -> Option<bool> {
         let left_us = entries.saturating_mul(self.spent_us).checked_div(self.tasks)?;
-        let same = self.judged_us.get().filter(|(_, last_us)| self.spent_us < last_us + BRIEF_US.0);
+        let same = self.judged_us.get().filter(|(_, last_us)| self.spent_us < last_us + BRIEF_QUEUE_US.0);
         let first_us = same.map_or(self.spent_us, |(first_us, _)| first_us);
         self.judged_us.set(Some((first_us, self.spent_us)));
-        Some(left_us < BRIEF_US.0 && self.spent_us - first_us + left_us < BRIEF_US.1)
+        Some(left_us < BRIEF_QUEUE_US.0 && self.spent_us - first_us + left_us < BRIEF_QUEUE_US.1)
     }
 
     pub fn is_delayed(&self) -> bool {

@@ -10,27 +10,15 @@ use vatkeep_abi::CodeId;
 use super::{Cause, draft::Draft};
 use crate::{
     Lookup,
-    load::tuning::PLAIN_ENTRY_NS,
+    load::tuning::{
+        DEAR_FUEL, ENTRIES_PER_ROW, FUEL_PER_ENTRY, FUEL_PER_SEQUEL, MOST_DEAR_METHODS, MOST_SEQUELS,
+        OWN_ROWS, PLAIN_ENTRY_NS, PLAIN_FUEL, WAKINGS,
+    },
     mail::ToPairs,
     policy::Queue,
     state::VatId,
     vats::{VatStep, suspend::vats_own_label},
 };
-
-/// A crank longer than a plain one is likely to set off more calls and drops: one for each so much fuel, up to a limit.
-const PLAIN_FUEL: u64 = 30_000;
-const FUEL_PER_SEQUEL: u64 = 500;
-const MOST_SEQUELS: u64 = 10;
-/// One message may carry many calls' work, each with a row that its answers will change. Each such row costs so many entries.
-const ENTRIES_PER_ROW: u64 = 10;
-/// A call may write so many rows for itself. A wake-up at a group's end works only for others.
-const OWN_ROWS: usize = 8;
-/// Fuel past that of the sequels is also charged for itself. So much fuel takes about as long as an entry does.
-const FUEL_PER_ENTRY: u64 = 40_000;
-/// As for a timeout, the answers, and the answers to what follows from them.
-const WAKINGS: u64 = 3;
-const DEAR_FUEL: u64 = 100_000;
-const MOST_DEAR_METHODS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Wakings {

@@ -3,25 +3,15 @@
 use super::draft::Draft;
 use crate::{
     limits::{CROWDED_OUTBOX_BYTES, CROWDED_OUTBOX_ENTRIES, CROWDED_VAT_ENTRIES},
+    load::tuning::{
+        BYTES_PER_DELAY_US, DELAY_FACTOR, DELAY_PER_ENTRY_US, LONG_QUEUE_SHARE, LONGEST_DELAY_US,
+        LONGEST_QUEUE_DELAY_US, SEQUEL_ENTRIES,
+    },
     mail::ToPairs,
     policy::{Policy, Queue},
     state::{Load, PairId, VatId},
     vats::VatStep,
 };
-
-/// A vat that passes a crank's limits is throttled for this many times what that cost, so a loop takes a small share of the time.
-const DELAY_FACTOR: u64 = 20;
-/// But for at most this, shared among the tasks in its queue, whose promises must still settle in time. All the delays ahead of the
-/// thousandth add up to 30 s.
-const LONGEST_DELAY_US: u64 = 4_000_000;
-const SEQUEL_ENTRIES: u64 = 16;
-/// The delay for each entry added to a crowded outbox: several times what it takes to drain one.
-const DELAY_PER_ENTRY_US: u64 = 20;
-const BYTES_PER_DELAY_US: u64 = 64;
-/// A vat's queue is long if it would wait over this, were each task to earn the same delay. The vat is then throttled only
-/// while checkpoints are behind, and for this share of the time: a full outbox's 4 GiB then earn 17 s.
-const LONGEST_QUEUE_DELAY_US: u64 = 2_000_000;
-const LONG_QUEUE_SHARE: u64 = 4;
 
 impl VatStep<'_> {
     /// Records overdrafts, and throttles a vat that floods a queue which others share.
