@@ -42,32 +42,7 @@ pub(crate) struct Ask<'a> {
     pub bytes: usize,
 }
 
-impl<'a> Ask<'a> {
-    /// A stream's keyed call or look-up, and its `id`, if the line begins with that and then with text fields, as the
-    /// libraries write it. Parsing the arguments would be most of the cost of refusing it.
-    pub fn at_a_glance(line: &'a [u8]) -> Option<(u64, Self)> {
-        let up_to = |end: u8, text: &'a [u8]| Some(text.split_at(memchr::memchr(end, text)?));
-        let (id, mut rest) = up_to(b',', line.strip_prefix(br#"{"id":"#)?)?;
-        let id = str::from_utf8(id).ok()?.parse().ok()?;
-        if rest.starts_with(br#","op":"outcome","#) {
-            return Some((id, Self { asked: Asked::KeyLookUp, method: &[], bytes: line.len() }));
-        }
-        rest = rest.strip_prefix(br#","op":"call""#)?;
-        let (mut method, mut has_key) = (None, false);
-        while method.is_none() || !has_key {
-            let (name, after_name) = up_to(b':', rest)?;
-            let (value, after_value) = up_to(b'"', after_name.strip_prefix(br#":""#)?)?;
-            match name {
-                br#","method""# => method = Some(value),
-                br#","key""# => has_key = true,
-                br#","ref""# => {}
-                _ => return None,
-            }
-            rest = &after_value[1..];
-        }
-        Some((id, Self { asked: Asked::KeyedCall, method: method?, bytes: line.len() }))
-    }
-
+impl Ask<'_> {
     fn flow(self, stream: u64) -> (u64, Weight) {
         let is_keyed = self.asked == Asked::KeyedCall;
         let weight = if is_keyed { Weight::of_change(self.bytes) } else { Weight::LOOK_UP };

@@ -12,6 +12,7 @@ mod admission;
 mod answer;
 mod backend;
 mod console;
+mod glance;
 mod health;
 mod http;
 mod listen;

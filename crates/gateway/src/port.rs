@@ -4,6 +4,7 @@
 //! its reply, by a cancel, or as in doubt when the role changes: none is stranded.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, VecDeque},
     hash::{BuildHasher, RandomState},
     mem,
@@ -78,6 +79,14 @@ impl Charge {
     pub fn add(&mut self, amount: usize) {
         self.0.used.fetch_add(amount, SeqCst);
         self.1 += amount;
+    }
+
+    pub fn set(&mut self, amount: usize) {
+        match amount.cmp(&self.1) {
+            Ordering::Greater => self.add(amount - self.1),
+            Ordering::Less => drop(Self(self.0.clone(), mem::replace(&mut self.1, amount) - amount)),
+            Ordering::Equal => {}
+        }
     }
 }
 
@@ -195,8 +204,9 @@ impl Port {
     /// Sends replies to their clients, so they must be durable. Those that no one waits for are dropped.
     pub fn reply(&self, replies: impl IntoIterator<Item = (RequestId, Reply)>) {
         let shared = &self.0;
+        let mut table = shared.table.lock();
         for (id, reply) in replies {
-            let Some(waiter) = shared.table.lock().waiters.remove(&id) else { continue };
+            let Some(waiter) = table.waiters.remove(&id) else { continue };
             let bytes = match &reply {
                 Reply::Outcome(Ok(value)) => value.body.len() + size_of_val(&value.refs[..]),
                 Reply::Outcome(Err(rejection)) => rejection.message.len() + rejection.data.len(),

@@ -1,6 +1,7 @@
 //! One client's open requests. Dropping a session cancels them all; their calls carry on.
 
 use std::{
+    collections::{VecDeque, hash_map::Entry},
     mem,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -13,7 +14,7 @@ use crate::{
     Backend, Batch, Input, Order,
     admission::Ask,
     answer::{Asked, Outcome},
-    port::{Charge, Mailbox, Shared},
+    port::{Charge, Delivery, Mailbox, Shared},
     traces::Trace,
 };
 
@@ -31,19 +32,12 @@ struct Open {
     id: RequestId,
     asked: Asked,
     trace: Option<Box<Trace>>,
-    _place: Charge,
 }
 
 /// What a batch counts for until the kernel takes it.
 pub(crate) struct Untaken {
-    requests: Charge,
-    bytes: Charge,
-}
-
-impl Untaken {
-    fn none(shared: &Shared) -> Self {
-        Self { requests: shared.admission.untaken.charge(0), bytes: shared.untaken_bytes.charge(0) }
-    }
+    _requests: Charge,
+    _bytes: Charge,
 }
 
 /// Requests are named by tags, which the client chooses.
@@ -52,20 +46,26 @@ pub(crate) struct Session {
     order: Order,
     mailbox: Arc<Mailbox>,
     open: HashMap<u64, Open>,
+    /// One for each of those, as of the last batch or reply.
+    places: Charge,
+    /// Taken from the mailbox, and not yet given out.
+    delivered: VecDeque<Delivery>,
     staged: Vec<Input>,
-    staged_charge: Untaken,
+    /// How many of those are requests, and what they cost.
+    staged_load: (usize, usize),
 }
 
 impl Session {
     pub fn new(context: Context) -> Self {
-        let staged_charge = Untaken::none(&context.shared);
         Self {
+            places: context.shared.open_requests.charge(0),
+            delivered: VecDeque::new(),
             context,
             order: Order::default(),
             mailbox: Arc::default(),
             open: HashMap::default(),
             staged: Vec::new(),
-            staged_charge,
+            staged_load: (0, 0),
         }
     }
 
@@ -95,16 +95,13 @@ impl Session {
         let shared = &self.context.shared;
         let id = shared.open(&self.mailbox, tag)?;
         let trace = traceparent.and_then(|header| Trace::begin(&self.context, header, &request));
-        self.open.insert(
-            tag,
-            Open { id, trace, asked: Asked::by(&request), _place: shared.open_requests.charge(1) },
-        );
+        self.open.insert(tag, Open { id, trace, asked: Asked::by(&request) });
         let argument_bytes = match &request {
             Request::Call { args, .. } => args.body.capacity() + size_of_val(&args.refs[..]),
             _ => 0,
         };
-        self.staged_charge.requests.add(1);
-        self.staged_charge.bytes.add(REQUEST_OVERHEAD_BYTES + argument_bytes);
+        self.staged_load.0 += 1;
+        self.staged_load.1 += REQUEST_OVERHEAD_BYTES + argument_bytes;
         self.staged.push(Input::Request(id, request));
         Ok(())
     }
@@ -118,11 +115,17 @@ impl Session {
     }
 
     pub fn submit(&mut self) {
+        self.places.set(self.open.len());
         if !self.staged.is_empty() {
-            let charge = mem::replace(&mut self.staged_charge, Untaken::none(&self.context.shared));
+            let (shared, (requests, bytes)) = (&self.context.shared, mem::take(&mut self.staged_load));
+            let charge = Untaken {
+                _requests: shared.admission.untaken.charge(requests),
+                _bytes: shared.untaken_bytes.charge(bytes),
+            };
+            let room = Vec::with_capacity(if requests > 1 { requests } else { 0 });
             self.context.backend.submit(Batch {
                 order: self.order,
-                inputs: mem::take(&mut self.staged),
+                inputs: mem::replace(&mut self.staged, room),
                 _charges: charge,
             });
         }
@@ -131,11 +134,18 @@ impl Session {
     /// A reply that has already come, with its tag.
     pub fn take(&mut self) -> Option<(u64, Outcome)> {
         loop {
-            let delivery = self.mailbox.deliveries.lock().pop_front()?;
+            if self.delivered.is_empty() {
+                self.places.set(self.open.len());
+                mem::swap(&mut self.delivered, &mut self.mailbox.deliveries.lock());
+            }
+            let delivery = self.delivered.pop_front()?;
             // The tag may have been cancelled, and even used again, since the reply was delivered.
-            if let Some(open) = self.open.get(&delivery.tag).filter(|open| open.id == delivery.id) {
-                let outcome = Outcome { reply: delivery.reply, asked: open.asked, charge: delivery.charge };
-                if let Some(Open { trace: Some(mut trace), .. }) = self.open.remove(&delivery.tag) {
+            if let Entry::Occupied(open) = self.open.entry(delivery.tag)
+                && open.get().id == delivery.id
+            {
+                let Open { asked, trace, .. } = open.remove();
+                let outcome = Outcome { reply: delivery.reply, asked, charge: delivery.charge };
+                if let Some(mut trace) = trace {
                     trace.end(&outcome);
                 }
                 return Some((delivery.tag, outcome));

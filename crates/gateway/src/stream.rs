@@ -22,6 +22,7 @@ use vatkeep_wire::Token;
 use crate::{
     admission::Ask,
     answer::{Asked, Outcome, write_refusal},
+    glance::Glance,
     patience::LINGER,
     places::Place,
     port::Charge,
@@ -298,15 +299,13 @@ impl Stream<'_> {
         if line.is_empty() {
             return Ok(());
         }
-        let is_overloaded = self.place.context.shared.admission.is_overloaded();
-        let glanced = is_overloaded.then(|| Ask::at_a_glance(line)).flatten();
-        let glanced = glanced.filter(|(id, _)| !self.session.is_open(*id));
-        if glanced.is_some_and(|(id, ask)| self.refuses(id, ask)) {
-            return Ok(());
-        }
         let bytes = line.len();
         let text =
             str::from_utf8(line).map_err(|_| bad("a line is not UTF-8"))?.trim_start_matches('\u{feff}');
+        let glanced = Glance::at(text).filter(|it| !self.session.is_open(it.id));
+        if glanced.as_ref().is_some_and(|it| self.refuses(it.id, it.ask) || self.starts_at_a_glance(it)) {
+            return Ok(());
+        }
         let line = serde_json::from_str::<RequestLine>(text).map_err(|error| {
             // The parser quotes what it did not expect, which may be megabytes long.
             bad(format!("malformed request: {:.200}", error.to_string()))
@@ -339,6 +338,15 @@ impl Stream<'_> {
             self.answer(Some(id), Outcome::of(reply, asked));
         }
         Ok(())
+    }
+
+    fn starts_at_a_glance(&mut self, glance: &Glance<'_>) -> bool {
+        let Some(request) = glance.request() else { return false };
+        self.shown.extend(self.place.is_stranger().then_some(request.target()));
+        if let Err(error) = self.session.stage(glance.id, request, None) {
+            self.answer(Some(glance.id), Outcome::of(Err(error), glance.ask.asked));
+        }
+        true
     }
 
     /// Returns the reply, if the kernel is not needed for it.

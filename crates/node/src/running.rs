@@ -33,6 +33,9 @@ use crate::{
     sockets::Sockets,
 };
 
+/// The port is locked while it is given replies.
+const REPLIES_AT_ONCE: usize = 128;
+
 /// How long cranks run between two looks at the sockets.
 const WORK_SLICE_US: u64 = 200;
 /// While clients are queueing, a slice is several times as long as the last look, within these bounds. So those who
@@ -332,12 +335,15 @@ impl Running {
     /// Carries out the engine's actions. Returns whether any client has a reply to write.
     pub fn act(&mut self, logs: &mut VatLogs) -> bool {
         self.start_errands();
-        let mut has_replied = false;
+        let (mut has_replied, mut replies) = (false, Vec::new());
         while let Some(action) = self.engine.next_action() {
             match action {
                 Action::Reply(id, reply) => {
-                    self.port.reply([(id, reply)]);
+                    replies.push((id, reply));
                     has_replied = true;
+                    if replies.len() == REPLIES_AT_ONCE {
+                        self.port.reply(replies.drain(..));
+                    }
                 }
                 Action::Write(conn) => self.sockets.queue(&mut self.engine, conn),
                 Action::Doubt(conn) => self.sockets.doubt(&mut self.engine, conn),
@@ -355,6 +361,9 @@ impl Running {
                     tracing::error!("{}", given_up(&self.shared.members().describe(peer)))
                 }
             }
+        }
+        if !replies.is_empty() {
+            self.port.reply(replies);
         }
         let figures = &mut *lock(&self.shared.figures);
         figures.note_wait(self.log.waiting_since);

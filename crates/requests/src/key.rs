@@ -4,9 +4,12 @@ use std::borrow::Cow;
 
 /// The key that a spelling stands for. The IETF's `Idempotency-Key` header puts it in quotes, with `\` before a quote or
 /// a backslash. That form means the same by every route, so that a client may look up whichever it has saved.
+#[inline]
 pub fn plain_key(spelling: &str) -> Cow<'_, str> {
     let mut key = Cow::Borrowed(spelling);
-    while let Some(inner) = unquote(&key) {
+    while key.starts_with('"')
+        && let Some(inner) = unquote(&key)
+    {
         key = inner.into();
     }
     key
@@ -20,6 +23,7 @@ pub fn is_one_key(header: &str) -> bool {
 }
 
 /// The `k` of `k, k`, as which version 0.6 stored that key.
+#[inline]
 pub fn folded_key(key: &str) -> Option<&str> {
     // Searching for two characters costs many times as much.
     let (first, rest) = key.contains(',').then(|| key.split_once(", "))??;

@@ -10,7 +10,7 @@ use vatkeep_abi::{MAX_BODY_BYTES, MAX_REFS, REF_KEY};
 use vatkeep_requests::ClientValue;
 use vatkeep_wire::Token;
 
-use super::{ARRAY, BYTES, MAP, NEGATIVE, TAG, TEXT, UNSIGNED, looks_special};
+use super::{ARRAY, BYTES, MAP, NEGATIVE, TAG, TEXT, UNSIGNED, looks_special, plain_run};
 use crate::{Code, Error, MAX_DEPTH, Ref};
 
 /// Reads a call's arguments, which are a JSON array. Empty text means none.
@@ -29,6 +29,8 @@ pub fn arguments(json: &str) -> Result<ClientValue, Error> {
     }
     Ok(ClientValue { body: reader.body, refs: reader.refs })
 }
+
+const SHORT_STRING_BYTES: usize = 128;
 
 type Read<T = ()> = Result<T, Box<Error>>;
 
@@ -76,14 +78,21 @@ impl<'a> Reader<'a> {
         found
     }
 
+    #[inline(always)]
     fn expect(&mut self, byte: u8) -> Read {
-        if self.eat(byte) { Ok(()) } else { Err(self.malformed(&format!("expected `{}`", char::from(byte)))) }
+        if self.eat(byte) { Ok(()) } else { Err(self.expected(byte)) }
+    }
+
+    #[cold]
+    fn expected(&self, byte: u8) -> Box<Error> {
+        self.malformed(&format!("expected `{}`", char::from(byte)))
     }
 
     fn head(&mut self, major: u8, number: u64) {
         write_head(&mut self.body, major, number);
     }
 
+    #[inline]
     fn string_item(&mut self, major: u8, bytes: &[u8]) {
         self.head(major, bytes.len() as u64);
         self.body.extend_from_slice(bytes);
@@ -222,8 +231,21 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    #[inline]
     fn string(&mut self) -> Read<Cow<'a, str>> {
         self.expect(b'"')?;
+        let rest = &self.text[self.at..];
+        let length = plain_run(&rest.as_bytes()[..rest.len().min(SHORT_STRING_BYTES)]);
+        if rest.as_bytes().get(length) != Some(&b'"') {
+            return self.long_string();
+        }
+        self.at += length + 1;
+        Ok(Cow::Borrowed(&rest[..length]))
+    }
+
+    /// Or one with an escape. Its opening quote has been read.
+    #[inline(never)]
+    fn long_string(&mut self) -> Read<Cow<'a, str>> {
         let start = self.at;
         let mut escaped = false;
         loop {
@@ -282,7 +304,8 @@ impl<'a> Reader<'a> {
             self.float(number.ok_or_else(|| self.malformed("the number is too large for a 64-bit float"))?);
             return Ok(());
         }
-        let magnitude = self.text[start + usize::from(negative)..self.at].parse::<u128>().ok();
+        let digits = &self.text[start + usize::from(negative)..self.at];
+        let magnitude = digits.parse::<u64>().map(u128::from).or_else(|_| digits.parse()).ok();
         let magnitude = magnitude
             .filter(|&magnitude| !negative || magnitude <= i128::MIN.unsigned_abs())
             .ok_or_else(|| self.malformed("the integer does not fit in 128 bits"))?;
@@ -299,6 +322,7 @@ impl<'a> Reader<'a> {
     }
 }
 
+#[inline]
 fn write_head(out: &mut Vec<u8>, major: u8, number: u64) {
     let (info, width) = match number {
         0..24 => return out.push(major << 5 | number as u8),

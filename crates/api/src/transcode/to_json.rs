@@ -1,13 +1,13 @@
 //! CBOR to JSON. A vat may return any bytes, so nothing here trusts a length, a depth or a reference's index.
 //! The output has no line breaks.
 
-use std::{borrow::Cow, collections::HashSet};
+use std::{borrow::Cow, collections::BTreeSet};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use vatkeep_abi::Effect;
 use vatkeep_wire::Token;
 
-use super::{ARRAY, BYTES, MAP, NEGATIVE, SIMPLE, TAG, TEXT, UNSIGNED, looks_special};
+use super::{ARRAY, BYTES, MAP, NEGATIVE, SIMPLE, TAG, TEXT, UNSIGNED, looks_special, plain_run};
 use crate::{Code, Error, Json};
 
 /// Deeper than arguments may be, since a vat can wrap what it was given.
@@ -17,7 +17,7 @@ const BREAK: u8 = 0xff;
 /// Appends a value's JSON to `out`, or appends nothing. Each reference is written as `url_prefix` and its token.
 pub fn write_json(body: &[u8], refs: &[Token], url_prefix: &str, out: &mut Vec<u8>) -> Result<(), Error> {
     let start = out.len();
-    let mut writer = Writer { cbor: Cbor(body), odd_maps: HashSet::new(), refs, url_prefix, out };
+    let mut writer = Writer { cbor: Cbor(body), odd_maps: BTreeSet::new(), refs, url_prefix, out };
     let mut written = Cbor(body).survey(0, &mut writer.odd_maps).and_then(|()| writer.value(0));
     if written.is_ok() && !writer.cbor.0.is_empty() {
         written = Err("bytes follow it");
@@ -60,6 +60,7 @@ impl<'a> Cbor<'a> {
         self.0.split_off(..usize::try_from(count).unwrap_or(usize::MAX)).ok_or("it is cut short")
     }
 
+    #[inline]
     fn head(&mut self) -> Read<Head> {
         let first = self.take(1)?[0];
         let (major, info) = (first >> 5, first & 31);
@@ -84,22 +85,28 @@ impl<'a> Cbor<'a> {
         }
     }
 
+    #[inline]
     fn bytes(&mut self, head: Head) -> Read<Cow<'a, [u8]>> {
-        if let Some(length) = head.length() {
-            return self.take(length).map(Cow::Borrowed);
+        match head.length() {
+            Some(length) => self.take(length).map(Cow::Borrowed),
+            None => self.chunks(head).map(Cow::Owned),
         }
+    }
+
+    #[cold]
+    fn chunks(&mut self, head: Head) -> Read<Vec<u8>> {
         let mut whole = Vec::new();
         while self.more(&mut None) {
             let chunk = self.head()?;
             let length = chunk.length().filter(|_| chunk.major == head.major).ok_or("it is not CBOR")?;
             whole.extend_from_slice(self.take(length)?);
         }
-        Ok(Cow::Owned(whole))
+        Ok(whole)
     }
 
     /// Passes over one value. Each map in it with a key that cannot be a JSON object's, which is text or an integer in
     /// quotes, is added to `odd_maps` by how many bytes follow its head.
-    fn survey(&mut self, depth: usize, odd_maps: &mut HashSet<usize>) -> Read {
+    fn survey(&mut self, depth: usize, odd_maps: &mut BTreeSet<usize>) -> Read {
         // The parts of a reference or a long integer are no level of the result.
         check_depth(depth.saturating_sub(1))?;
         let head = self.head()?;
@@ -143,7 +150,7 @@ fn utf8(bytes: &[u8]) -> Read<&str> {
 struct Writer<'a> {
     cbor: Cbor<'a>,
     /// See [`Cbor::survey`].
-    odd_maps: HashSet<usize>,
+    odd_maps: BTreeSet<usize>,
     refs: &'a [Token],
     url_prefix: &'a str,
     out: &'a mut Vec<u8>,
@@ -156,6 +163,18 @@ impl Writer<'_> {
 
     fn put_json(&mut self, value: impl serde::Serialize) {
         serde_json::to_writer(&mut *self.out, &value).expect("text and numbers serialise");
+    }
+
+    #[inline]
+    fn put_text(&mut self, text: &[u8]) -> Read {
+        if !text.is_ascii() || plain_run(text) < text.len() {
+            return utf8(text).map(|text| self.put_json(text));
+        }
+        self.out.reserve(text.len() + 2);
+        self.put("\"");
+        self.out.extend_from_slice(text);
+        self.put("\"");
+        Ok(())
     }
 
     fn value(&mut self, depth: usize) -> Read {
@@ -172,7 +191,7 @@ impl Writer<'_> {
             }
             (TEXT, _) => {
                 let text = self.cbor.bytes(head)?;
-                self.put_json(utf8(&text)?);
+                self.put_text(&text)?;
             }
             (ARRAY, _) => self.items(head, "[", "]", |writer| writer.value(depth + 1))?,
             (MAP, _) => self.map(head, depth + 1)?,
@@ -279,9 +298,12 @@ impl Writer<'_> {
         let head = self.cbor.head()?;
         if head.major == TEXT {
             let key = self.cbor.bytes(head)?;
-            match utf8(&key)? {
-                key if looks_special(key) => self.put_json(format!("${key}")),
-                key => self.put_json(key),
+            if key.starts_with(b"$") && looks_special(utf8(&key)?) {
+                self.put("\"$");
+                self.out.extend_from_slice(&key);
+                self.put("\"");
+            } else {
+                self.put_text(&key)?;
             }
         } else {
             self.put("\"");

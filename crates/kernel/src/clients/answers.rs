@@ -137,13 +137,14 @@ impl ClientStep<'_> {
             }
             return;
         };
-        if self.call_ended_at(key.0, promise).is_err() {
+        let (url, key) = (key.0, super::Key::new(key));
+        if self.call_ended_at(url, promise).is_err() {
             return self.free_key(&key);
         }
         let (loan, mut outcome) =
             (owner.and_then(|owner| self.policy().loan_of(owner, outcome, 0)), self.for_clients(outcome));
         if is_clients {
-            self.pass_on_source(key.0, &outcome);
+            self.pass_on_source(url, &outcome);
         }
         if let Err(Rejection { effect: effect @ Effect::DidNotRun, .. }) = &mut outcome
             && self.past.predates_restore(promise.0)

@@ -6,15 +6,16 @@
 //! Each stream's requests for each vat are a line, and the queue is served in rounds that take one from each line. So a flood
 //! delays only its own line.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{
+    collections::{BTreeMap, hash_map::Entry},
+    ops::Bound,
+};
 
 use smallvec::SmallVec;
-use vatkeep_wire::Token;
 
 use super::{
     Admitted, ClientStep, Clients, Verdict, callee,
-    keys::{Pin, places_of},
-    outcome_key,
+    keys::{Keys, Pin},
     spelling::canonical,
     waits::Timing,
 };
@@ -27,7 +28,7 @@ use crate::{
     },
     mail::ToVats,
     schedule::Source,
-    state::{Call, Load, OutcomeKey, PromiseId, ReplyTo, Slot, VatId},
+    state::{Call, KeyHash, Load, Message, PromiseId, ReplyTo, Slot, VatId},
     waits::{Probing, Step},
 };
 
@@ -47,16 +48,27 @@ pub(super) struct Waiting {
     /// Requests of another line stay behind it.
     is_followed: bool,
     pub request: Request,
+    pub keys: Keys,
     since_us: u64,
-    pin: Pin,
+    pub pin: Pin,
 }
 
-/// Who has asked for a call that is admitted.
-pub(super) struct Asked {
-    ids: SmallVec<[RequestId; 2]>,
-    operator: Option<String>,
-    url: Token,
-    since_us: u64,
+impl Waiting {
+    /// It has yet to be given its line and its time.
+    pub fn new(stream: StreamId, id: RequestId, request: Request) -> Box<Self> {
+        let (ids, keys, pin) = (smallvec::smallvec![id], Keys::of(&request), Pin::default());
+        Box::new(Self {
+            first: id,
+            ids,
+            stream,
+            line: Line::All,
+            is_followed: false,
+            request,
+            keys,
+            since_us: 0,
+            pin,
+        })
+    }
 }
 
 /// How far a search for a batch's items has come.
@@ -102,7 +114,7 @@ struct StreamRounds {
 
 #[derive(Default)]
 pub(super) struct Door {
-    queue: BTreeMap<Place, Waiting>,
+    queue: BTreeMap<Place, Box<Waiting>>,
     queued_bytes: usize,
     arrivals: u64,
     /// The round that is being served, or that of the newest request that none may pass.
@@ -111,7 +123,7 @@ pub(super) struct Door {
     last_rounds: Lookup<(Option<VatId>, StreamId), u64>,
     streams: Lookup<StreamId, StreamRounds>,
     /// Where the newest waiting call with each key is.
-    places: Lookup<OutcomeKey, Place>,
+    places: Lookup<KeyHash, Place>,
     /// The newest revocation, while it waits.
     revocation: Option<Place>,
     /// When a request last went ahead of a long line.
@@ -133,7 +145,7 @@ impl Door {
     }
 
     fn head(&self) -> Option<&Waiting> {
-        self.queue.values().next()
+        self.queue.first_key_value().map(|(_, head)| &**head)
     }
 
     fn next_place(&mut self, line: Line, stream: StreamId, now_us: u64) -> Place {
@@ -176,14 +188,19 @@ impl Door {
         })
     }
 
-    fn pop(&mut self) -> Option<Waiting> {
+    fn pop(&mut self) -> Option<Box<Waiting>> {
         let (place, waiting) = self.queue.pop_first()?;
         self.forget(place, &waiting);
         Some(waiting)
     }
 
     /// The next call of this method to this vat that keeps its order if it goes now. It must be put back or forgotten.
-    pub fn take_alike(&mut self, search: &mut Search, vat: VatId, method: &str) -> Option<(Place, Waiting)> {
+    pub fn take_alike(
+        &mut self,
+        search: &mut Search,
+        vat: VatId,
+        method: &str,
+    ) -> Option<(Place, Box<Waiting>)> {
         while search.passed < MOST_PASSED {
             let (&place, next) = match search.last {
                 None => self.queue.first_key_value(),
@@ -204,7 +221,7 @@ impl Door {
         None
     }
 
-    pub fn put_back(&mut self, search: &mut Search, place: Place, waiting: Waiting) {
+    pub fn put_back(&mut self, search: &mut Search, place: Place, waiting: Box<Waiting>) {
         search.pass_over(place, &waiting, true);
         self.queue.insert(place, waiting);
     }
@@ -218,8 +235,11 @@ impl Door {
         }
         self.revocation.take_if(|newest| *newest == place);
         self.queued_bytes -= size_bytes(&waiting.request);
-        if let Some(key) = key_of(&waiting.request).filter(|key| self.places.get(key) == Some(&place)) {
-            self.places.remove(&key);
+        if let Some(Entry::Occupied(newest)) =
+            waiting.keys.plain.as_ref().map(|key| self.places.entry(key.hash))
+            && *newest.get() == place
+        {
+            newest.remove();
         }
         if self.queue.is_empty() {
             self.places.shrink_to(4096);
@@ -235,22 +255,15 @@ pub(super) fn size_bytes(request: &Request) -> usize {
     if let Request::Call { args, .. } = request { args.body.len() + 16 * args.refs.len() } else { 0 }
 }
 
-pub(super) fn key_of(request: &Request) -> Option<OutcomeKey> {
-    match request {
-        Request::Call { target, key: Some(key), .. } | Request::Outcome { target, key, .. } => {
-            outcome_key(*target, key).ok()
-        }
-        _ => None,
-    }
-}
-
 fn is_same_call(one: &Request, other: &Request) -> bool {
     matches!((one, other), (Request::Call { method, args, .. }, Request::Call { method: its_method, args: its_args, .. })
         if method == its_method && (args == its_args || canonical(args).is_some_and(|it| Some(it) == canonical(its_args))))
 }
 
 impl ClientStep<'_> {
-    pub(super) fn queue_request(&mut self, stream: StreamId, id: RequestId, request: Request) {
+    pub(super) fn queue_request(&mut self, mut waiting: Box<Waiting>) {
+        waiting.since_us = self.clock.now.steady_us;
+        let Waiting { stream, first: id, ref request, ref keys, .. } = *waiting;
         let (door, now_us) = (&mut self.clients.door, self.clock.now.steady_us);
         let most_requests = self.limits.open_requests.max(2 * self.limits.client_queue_entries as usize);
         let is_crowded = self.clients.waiters.queued().max(door.queue.len()) > most_requests;
@@ -260,11 +273,12 @@ impl ClientStep<'_> {
             door.note_refusal(now_us);
         }
         let is_slow = is_full || door.head().is_some_and(|head| head.since_us + SLOW_US <= now_us);
-        let (key, is_call) = (key_of(&request), matches!(request, Request::Call { .. }));
-        let place = key.as_ref().and_then(|key| door.places.get(key).copied());
+        let (key, is_call) =
+            (keys.plain.as_ref().map(|key| key.hash), matches!(request, Request::Call { .. }));
+        let place = key.and_then(|key| door.places.get(&key).copied());
         if let Some(place) = place.filter(|&place| Some(place) > door.revocation && !is_crowded)
             && let Some(original) = door.queue.get_mut(&place)
-            && is_same_call(&original.request, &request)
+            && is_same_call(&original.request, request)
         {
             if original.ids.len() == original.ids.capacity() {
                 original.ids.retain(|id| self.clients.waiters.is_open(*id));
@@ -273,20 +287,18 @@ impl ClientStep<'_> {
             original.ids.push(id);
             original.is_followed = true;
             // A client that has come back on a new stream keeps its order.
-            let line = self.line_for(&request);
+            let line = self.line_for(request);
             return self.clients.door.fall_in_behind(place, line, stream);
         }
         let may_pass = door.revocation.is_none();
         let is_live = self.knows_url(request.target());
         if place.is_none() && (is_slow || !is_live) {
-            let is_known = places_of(&request).iter().flatten().any(|key| self.knows_key(key));
+            let is_known = keys.iter().any(|key| self.knows_key(key));
             if !is_live || may_pass && (is_known || key.is_some() && !is_call) {
-                if let Some((call, asked)) = self.serve(id, smallvec::smallvec![id], request, now_us, false) {
-                    self.begin_call(stream, call, asked);
-                }
+                self.serve_alone(&waiting, false);
                 return self.evict_excess();
             }
-            if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(stream, &request)) {
+            if is_full && is_call && !is_known && (is_crowded || !self.is_bystander(stream, request)) {
                 return self.reply(
                     id,
                     Reply::Refused(Refusal::Busy(Busy::new(
@@ -296,7 +308,7 @@ impl ClientStep<'_> {
                 );
             }
         }
-        let line = self.line_for(&request);
+        let line = self.line_for(request);
         let door = &mut self.clients.door;
         if is_crowded || door.queued_bytes > 2 * DOOR_BYTES {
             return self.reply(id, Reply::Refused(Refusal::Evicted));
@@ -311,13 +323,14 @@ impl ClientStep<'_> {
         if matches!(request, Request::Revoke(_)) {
             door.revocation = Some(own_place);
         }
-        door.queued_bytes += size_bytes(&request);
+        door.queued_bytes += size_bytes(request);
         door.places.extend(key.filter(|_| is_call).map(|key| (key, own_place)));
-        let (ids, pin) = (smallvec::smallvec![id], self.clients.pins.pin(&request));
-        door.queue.insert(
-            own_place,
-            Waiting { first: id, ids, stream, line, is_followed: false, request, since_us: now_us, pin },
-        );
+        // Nothing can record a key ahead of the first call that has it.
+        if place.is_some() || !is_call || keys.iter().any(|key| self.has_key(key)) {
+            waiting.pin = self.clients.pins.pin(keys);
+        }
+        waiting.line = line;
+        self.clients.door.queue.insert(own_place, waiting);
         self.waits.wake(Source::Clients);
     }
 
@@ -344,7 +357,7 @@ impl ClientStep<'_> {
         let (queue, mut vat) = (std::mem::take(&mut self.clients.door.queue), None);
         // Its rows were at hand when it came, but it may have waited long since.
         let needs =
-            |head: &&Waiting| self.is_at_hand(Source::Clients, |step| vat = step.need_request(&head.request));
+            |head: &&Box<Waiting>| self.is_at_hand(Source::Clients, |step| vat = step.need_request(head));
         let head = queue.values().next().filter(needs).map(|head| (head.stream, head.since_us));
         self.clients.door.queue = queue;
         let Some((stream, since_us)) = head else { return self.waits.step(Source::Clients, false) };
@@ -362,19 +375,12 @@ impl ClientStep<'_> {
         }
         let Some(head) = self.clients.door.pop() else { return Step::Idle };
         self.clients.door.is_serving_slowly = is_slow;
-        if let Some(offer) = self.offer_for(&head) {
-            self.serve_together(head, is_late, &offer);
-        } else if let Some((call, asked)) = self.judge_waiting(head, is_late) {
-            self.begin_call(stream, call, asked);
+        match self.offer_for(&head) {
+            Some(offer) => self.serve_together(&head, is_late, &offer),
+            None => self.serve_alone(&head, is_late),
         }
+        self.clients.pins.unpin(head.pin);
         Step::Done
-    }
-
-    pub(super) fn judge_waiting(&mut self, waiting: Waiting, is_late: bool) -> Option<(Admitted, Asked)> {
-        let Waiting { first, ids, request, since_us, pin, .. } = waiting;
-        let admitted = self.serve(first, ids, request, since_us, is_late);
-        self.clients.pins.unpin(pin);
-        admitted
     }
 
     /// The request has been taken, and the vats have had any call that it made.
@@ -395,18 +401,15 @@ impl ClientStep<'_> {
     }
 
     /// Deals with the request, unless it is a new call that may begin. One that `is_late` is refused.
-    fn serve(
-        &mut self,
-        first: RequestId,
-        all: SmallVec<[RequestId; 2]>,
-        request: Request,
-        since_us: u64,
-        is_late: bool,
-    ) -> Option<(Admitted, Asked)> {
-        let ids = &all[..];
-        let (operator, url) = (self.clients.deeds.take_operator(first), request.target());
+    pub(super) fn serve<'a>(&mut self, waiting: &'a Waiting, is_late: bool) -> Option<Admitted<'a>> {
+        let Waiting { first, ids, request, .. } = waiting;
+        let verdict = match self.judge(waiting, is_late) {
+            Ok(Verdict::Run(call)) => return Some(call),
+            verdict => verdict,
+        };
+        let (operator, url) = (self.clients.deeds.take_operator(*first), request.target());
         let verb = if matches!(request, Request::Pin(_)) { "pin" } else { "revoke" };
-        match self.judge(request, is_late) {
+        match verdict {
             Err(refusal) => self.reply_to_all(ids, Reply::Refused(refusal)),
             Ok(Verdict::Reply(Reply::Done)) => {
                 self.note_change_of_url(operator, verb, url);
@@ -414,42 +417,51 @@ impl ClientStep<'_> {
             }
             Ok(Verdict::Reply(reply)) => self.reply_to_all(ids, reply),
             Ok(Verdict::Wait(promise, callee)) => {
-                self.wait_for(ids, promise);
-                if callee.is_some()
-                    && let Some(since_s) = self.graph.pending(promise).map(|pending| pending.since_s)
-                {
-                    let since_us = self.made_at_us(since_s);
-                    self.clients.waiters.time(promise, Timing { callee, since_us });
-                }
+                let since_s =
+                    self.graph.pending(promise).filter(|_| callee.is_some()).map(|pending| pending.since_s);
+                let timing = since_s.map(|since_s| Timing { callee, since_us: self.made_at_us(since_s) });
+                self.clients
+                    .waiters
+                    .wait(ids, promise, |waiting| waiting.timing = waiting.timing.take().or(timing));
             }
-            Ok(Verdict::Run(call)) => return Some((call, Asked { ids: all, operator, url, since_us })),
+            Ok(Verdict::Run(_)) => unreachable!("it has been returned"),
         }
         None
     }
 
     /// Gives the call a result, which has no row yet, and records its key.
-    pub(super) fn begin(&mut self, call: &Admitted, asked: &Asked) -> PromiseId {
+    pub(super) fn begin(&mut self, waiting: &Waiting, call: &Admitted<'_>) -> PromiseId {
         let result = PromiseId(self.ids.draw());
-        if let Some(key) = &call.key {
+        if let Some(key) = call.key {
             self.open_key(key, call.digest, result);
         }
         let answered = self.counters.resolutions_sent + self.vats.extra_calls_answered;
         self.clients.crowd.call_began(self.clock.uptime_s(), answered);
-        self.wait_for(&asked.ids, result);
-        self.clients.waiters.set_unannounced(result, !call.is_announced);
-        let timing = Timing { callee: Some(callee(call.way, &call.method)), since_us: asked.since_us as i64 };
-        self.clients.waiters.time(result, timing);
+        let timing =
+            Timing { callee: Some(callee(call.way, call.method)), since_us: waiting.since_us as i64 };
+        self.clients.waiters.wait(&waiting.ids, result, |waiting| {
+            (waiting.timing, waiting.is_unannounced) = (Some(timing), !call.is_announced);
+        });
         result
     }
 
-    pub(super) fn begin_call(&mut self, stream: StreamId, call: Admitted, asked: Asked) {
-        let result = self.begin(&call, &asked);
-        let Admitted { way, method, args, key, .. } = call;
+    pub(super) fn begin_alone(&mut self, waiting: &Waiting, call: Admitted<'_>) {
+        let result = self.begin(waiting, &call);
+        let (way, key) = (call.way, call.key.map(|key| key.name.clone()));
+        let (method, args) =
+            (call.method.into(), Message { body: call.body.into(), slots: call.slots[..].into() });
         let call =
             Call { method, args, reply: ReplyTo::Promise(result), caller: None, sender: None, items: 0 };
-        self.note_call(asked.operator, asked.url, way, &call, result);
-        self.note_queued(stream, way, 1);
+        let operator = self.clients.deeds.take_operator(waiting.first);
+        self.note_call(operator, waiting.request.target(), way, &call, result);
+        self.note_queued(waiting.stream, way, 1);
         self.mail.vats.push_back(ToVats::Call { way, call, result, key });
+    }
+
+    fn serve_alone(&mut self, waiting: &Waiting, is_late: bool) {
+        if let Some(call) = self.serve(waiting, is_late) {
+            self.begin_alone(waiting, call);
+        }
     }
 
     /// Judged by the request at its head, which came at `since_us`.

@@ -10,7 +10,7 @@ use vatkeep_abi::{
 
 use super::{
     Admitted, ClientStep,
-    door::{Asked, Line, Search, Waiting, size_bytes},
+    door::{Line, Search, Waiting, size_bytes},
 };
 use crate::{
     Lookup, Request, StreamId,
@@ -47,17 +47,12 @@ impl Joining {
         place
     }
 
-    fn add(&mut self, Admitted { way, args, key, .. }: Admitted) {
+    fn add(&mut self, Admitted { way, body: args, slots, key, .. }: Admitted<'_>) {
         let Way::Vat(_, target) = way else { unreachable!("only calls to a vat are joined") };
         let (target, mut body) = (self.place_of(target.into()), std::mem::take(&mut self.body));
-        Entry::put(
-            &mut body,
-            target.to_le_bytes(),
-            args.slots.iter().map(|slot| self.place_of(*slot)),
-            &args.body,
-        );
+        Entry::put(&mut body, target.to_le_bytes(), slots.iter().map(|slot| self.place_of(*slot)), args);
         self.body = body;
-        self.keys.push(key);
+        self.keys.push(key.map(|key| key.name.clone()));
     }
 }
 
@@ -97,10 +92,10 @@ impl ClientStep<'_> {
         &mut self,
         search: &mut Search,
         (vat, first, offer): &(VatId, ObjectId, Offer),
-    ) -> Option<Waiting> {
+    ) -> Option<Box<Waiting>> {
         loop {
             let (place, waiting) = self.clients.door.take_alike(search, *vat, &offer.method)?;
-            let is_at_hand = self.prefetch(|step| _ = step.need_request(&waiting.request));
+            let is_at_hand = self.prefetch(|step| _ = step.need_request(&waiting));
             if is_at_hand
                 && let Ok(Slot::Object(object)) = self.url(waiting.request.target())
                 && (object == *first || offer.spans_objects && self.class_of(object) == Some(offer.class))
@@ -115,21 +110,22 @@ impl ClientStep<'_> {
     }
 
     /// Serves the request at the head, and with it those that may join it.
-    pub(super) fn serve_together(&mut self, head: Waiting, is_late: bool, offer: &(VatId, ObjectId, Offer)) {
+    pub(super) fn serve_together(&mut self, head: &Waiting, is_late: bool, offer: &(VatId, ObjectId, Offer)) {
         let (stream, mut search) = (head.stream, Search::default());
-        let Some(first) = self.judge_waiting(head, is_late) else { return };
+        let Some(first) = self.serve(head, is_late) else { return };
         let second = self.next_to_join(&mut search, offer);
-        let Some(mut next) = second else { return self.begin_call(stream, first.0, first.1) };
-        let (batch, way) = (PromiseId(self.ids.draw()), first.0.way);
+        let Some(mut next) = second else { return self.begin_alone(head, first) };
+        let (batch, way) = (PromiseId(self.ids.draw()), first.way);
         let body = batch::begin_arguments(
-            MOST_BYTES.min((first.0.args.body.len() + 24) * (1 + self.clients.door.len() as usize)),
+            MOST_BYTES.min((first.body.len() + 24) * (1 + self.clients.door.len() as usize)),
         );
         let mut joining = Joining { body, slots: Vec::new(), index: Lookup::default(), keys: Vec::new() };
-        self.admit_item(batch, &mut joining, first.0, &first.1);
+        self.admit_item(batch, &mut joining, head, first);
         loop {
-            if let Some((call, asked)) = self.judge_waiting(next, false) {
-                self.admit_item(batch, &mut joining, call, &asked);
+            if let Some(call) = self.serve(&next, false) {
+                self.admit_item(batch, &mut joining, &next, call);
             }
+            self.clients.pins.unpin(next.pin);
             let has_room =
                 joining.keys.len() < MAX_ITEMS && joining.body.len() < MOST_BYTES && !self.log.is_step_full();
             let Some(waiting) = has_room.then(|| self.next_to_join(&mut search, offer)).flatten() else {
@@ -140,8 +136,8 @@ impl ClientStep<'_> {
         self.post_batch(stream, way, batch, &offer.2.method, joining);
     }
 
-    fn admit_item(&mut self, batch: PromiseId, joining: &mut Joining, call: Admitted, asked: &Asked) {
-        let result = self.begin(&call, asked);
+    fn admit_item(&mut self, batch: PromiseId, joining: &mut Joining, waiting: &Waiting, call: Admitted<'_>) {
+        let result = self.begin(waiting, &call);
         assert!(result == crate::vats::item(batch, joining.keys.len()), "judging a call draws no ID");
         joining.add(call);
     }

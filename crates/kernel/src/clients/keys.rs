@@ -11,12 +11,12 @@ mod legacy;
 use std::collections::hash_map::Entry;
 
 use siphasher::sip128::SipHasher24;
-use vatkeep_wire::{Tag, Token};
+use vatkeep_wire::Tag;
 
 use self::legacy::with_quotes;
 use super::{ClientPart, ClientStep, outcome_key};
 use crate::{
-    ClientOutcome, Lookup, Refusal, Request, Restored,
+    ClientOutcome, Lookup, MAX_IDEMPOTENCY_KEY_BYTES, Refusal, Request, Restored,
     state::{Borrower, Kept, KeyHash, KeyRow, Loan, OutcomeKey, PromiseId, Recorded, Timer, TimerKey},
     timers::Dial,
 };
@@ -34,24 +34,42 @@ fn hash((token, key): &OutcomeKey) -> KeyHash {
     SipHasher24::new_with_key(&token.0).hash(key).as_bytes()
 }
 
-/// The last key that was hashed. Each step uses its key several times.
-#[derive(Default)]
-struct LastHash(Option<(OutcomeKey, KeyHash)>);
+/// A key and its hash, which is worked out once.
+#[derive(Clone)]
+pub(super) struct Key {
+    pub name: OutcomeKey,
+    pub hash: KeyHash,
+}
 
-impl LastHash {
-    fn of(&mut self, key: &OutcomeKey) -> KeyHash {
-        self.0.take_if(|(last, _)| last != key);
-        self.0.get_or_insert_with(|| (key.clone(), hash(key))).1
+impl Key {
+    #[inline]
+    pub fn new(name: OutcomeKey) -> Self {
+        Self { hash: hash(&name), name }
     }
 }
 
 /// Each place where a request's key may be.
-pub(super) fn places_of(request: &Request) -> [Option<OutcomeKey>; 2] {
-    match request {
-        Request::Call { target, key: Some(key), .. } | Request::Outcome { target, key, .. } => {
-            [outcome_key(*target, key).ok(), with_quotes(*target, key)]
+#[derive(Default)]
+pub(super) struct Keys {
+    /// Unless it is malformed.
+    pub plain: Option<Key>,
+    quoted: Option<Box<Key>>,
+}
+
+impl Keys {
+    #[inline]
+    pub fn of(request: &Request) -> Self {
+        match request {
+            Request::Call { target, key: Some(key), .. } | Request::Outcome { target, key, .. } => Self {
+                plain: outcome_key(*target, key).map(Key::new),
+                quoted: with_quotes(*target, key).map(|name| Key::new(name).into()),
+            },
+            _ => Self::default(),
         }
-        _ => [None, None],
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Key> {
+        self.plain.iter().chain(self.quoted.as_deref())
     }
 }
 
@@ -59,15 +77,15 @@ pub(super) fn places_of(request: &Request) -> [Option<OutcomeKey>; 2] {
 #[derive(Default)]
 pub(super) struct Pins {
     pinned: Lookup<KeyHash, (u32, Option<Box<Recorded>>)>,
-    hash: LastHash,
 }
 
 /// To be given back once the request has been judged, or has joined another queue.
+#[derive(Default)]
 pub(super) struct Pin([Option<KeyHash>; 2]);
 
 impl Pins {
-    pub fn pin(&mut self, request: &Request) -> Pin {
-        let hashes = places_of(request).map(|key| key.as_ref().map(|key| self.hash.of(key)));
+    pub fn pin(&mut self, keys: &Keys) -> Pin {
+        let hashes = [keys.plain.as_ref(), keys.quoted.as_deref()].map(|key| Some(key?.hash));
         hashes.iter().flatten().for_each(|hash| self.pinned.entry(*hash).or_default().0 += 1);
         Pin(hashes)
     }
@@ -83,6 +101,10 @@ impl Pins {
         if self.pinned.is_empty() {
             self.pinned.shrink_to(4096);
         }
+    }
+
+    fn is_pinned(&self, key: &Key) -> bool {
+        !self.pinned.is_empty() && self.pinned.contains_key(&key.hash)
     }
 
     fn expired(&self, hash: &KeyHash) -> Option<&Recorded> {
@@ -117,19 +139,28 @@ impl ClientPart {
 
 impl ClientStep<'_> {
     /// Where this key is, or is to be put.
-    pub(super) fn stored_key(&mut self, target: Token, spelling: &str) -> Result<OutcomeKey, Refusal> {
-        let earlier = with_quotes(target, spelling).filter(|key| self.recorded_under(key).is_some());
-        earlier.map_or_else(|| outcome_key(target, spelling), Ok)
+    pub(super) fn stored_key<'k>(&mut self, keys: &'k Keys) -> Result<&'k Key, Refusal> {
+        let earlier = keys.quoted.as_deref().filter(|key| self.recorded_under(key).is_some());
+        earlier.or(keys.plain.as_ref()).ok_or_else(|| {
+            Refusal::Invalid(format!("an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"))
+        })
+    }
+
+    /// Whether it has a row, which may expire.
+    pub(super) fn has_key(&mut self, key: &Key) -> bool {
+        self.db.keys.get(&key.hash).is_some()
+            || self.old_outcome(&key.name).is_some()
+            || self.clients.pins.is_pinned(key)
     }
 
     /// Whether a call with this key would begin nothing.
-    pub(super) fn knows_key(&mut self, key: &OutcomeKey) -> bool {
+    pub(super) fn knows_key(&mut self, key: &Key) -> bool {
         self.recorded_under(key).is_some_and(|recorded| !recorded.was_turned_back())
     }
 
     /// Whether its call had ended before the last restore or move.
-    pub(super) fn is_key_restored(&mut self, key: &OutcomeKey) -> bool {
-        let Some(&KeyRow::Ended((_, timer))) = self.db.keys.get(&self.clients.pins.hash.of(key)) else {
+    pub(super) fn is_key_restored(&mut self, key: &Key) -> bool {
+        let Some(&KeyRow::Ended((_, timer))) = self.db.keys.get(&key.hash) else {
             return false;
         };
         self.past.predates_restore(timer)
@@ -146,27 +177,29 @@ impl ClientStep<'_> {
     }
 
     /// A probe for what a request with this key will read.
-    pub(super) fn need_key(&mut self, key: &OutcomeKey) {
-        self.db.open_calls.get(&key.0);
-        self.db.url_keys.get(&key.0);
-        let open = match self.db.keys.get(&self.clients.pins.hash.of(key)) {
+    pub(super) fn need_key(&mut self, key: &Key) {
+        self.db.open_calls.get(&key.name.0);
+        self.db.url_keys.get(&key.name.0);
+        let open = match self.db.keys.get(&key.hash) {
             Some(KeyRow::Ended(timer)) => {
                 self.timers.on(Dial::Uptime).get(timer);
-                self.graph.need_loan(Borrower::Key(self.clients.pins.hash.of(key)));
+                self.graph.need_loan(Borrower::Key(key.hash));
                 None
             }
             Some(&KeyRow::Open { result, .. }) => Some(result),
-            None => self.old_outcome(key).and_then(|recorded| recorded.outcome.as_ref().err().copied()),
+            None => self.old_outcome(&key.name).and_then(|recorded| recorded.outcome.as_ref().err().copied()),
         };
         if let Some(result) = open {
             self.graph.need(result);
         }
     }
 
-    pub(super) fn recorded_under(&mut self, key: &OutcomeKey) -> Option<Recorded> {
-        let hash = self.clients.pins.hash.of(key);
+    pub(super) fn recorded_under(&mut self, key: &Key) -> Option<Recorded> {
+        let hash = key.hash;
         match self.db.keys.get(&hash) {
-            None => self.old_outcome(key).cloned().or_else(|| self.clients.pins.expired(&hash).cloned()),
+            None => {
+                self.old_outcome(&key.name).cloned().or_else(|| self.clients.pins.expired(&hash).cloned())
+            }
             Some(&KeyRow::Open { call, result }) => Some(Recorded { call, outcome: Err(result) }),
             Some(KeyRow::Ended(timer)) => {
                 let Some(Timer::Kept(kept)) = self.timers.on(Dial::Uptime).get(timer) else {
@@ -191,8 +224,8 @@ impl ClientStep<'_> {
     }
 
     /// No call has this key, or only one that was turned back.
-    pub(super) fn open_key(&mut self, key: &OutcomeKey, call: Tag, result: PromiseId) {
-        let hash = self.clients.pins.hash.of(key);
+    pub(super) fn open_key(&mut self, key: &Key, call: Tag, result: PromiseId) {
+        let hash = key.hash;
         if let Some(&KeyRow::Ended(timer)) = self.db.keys.get(&hash) {
             let Some(Timer::Kept(kept)) = self.timers.expiry_mut(&timer) else {
                 unreachable!("they go together")
@@ -202,29 +235,31 @@ impl ClientStep<'_> {
         } else {
             self.db.keys.create(hash, KeyRow::Open { call, result });
         }
-        self.call_began_at(key.0);
+        self.call_began_at(key.name.0);
     }
 
     /// The open call with this key has ended, and no one can ask after it.
-    pub(super) fn free_key(&mut self, key: &OutcomeKey) {
-        if self.db.keys.remove(&self.clients.pins.hash.of(key)).is_none() {
-            self.take_old_outcome(key);
+    pub(super) fn free_key(&mut self, key: &Key) {
+        if self.db.keys.remove(&key.hash).is_none() {
+            self.take_old_outcome(&key.name);
         }
     }
 
     /// The open call with this key has ended.
-    pub(super) fn keep_outcome(&mut self, key: &OutcomeKey, mut outcome: ClientOutcome, loan: Option<Loan>) {
-        let hash = self.clients.pins.hash.of(key);
+    pub(super) fn keep_outcome(&mut self, key: &Key, mut outcome: ClientOutcome, loan: Option<Loan>) {
+        let hash = key.hash;
         if let (Ok(value), Some(loan)) = (&mut outcome, loan) {
             value.body = Vec::new();
             self.graph.lend(Borrower::Key(hash), loan);
         }
-        let call = match self.db.keys.get(&hash) {
+        let found = self.db.keys.get_with_place(&hash);
+        let (place, call) = (found.map(|(_, place)| place), found.map(|(row, _)| row));
+        let call = match call {
             Some(&KeyRow::Open { call, .. }) => call,
-            _ => self.take_old_outcome(key).expect("an open call's key is recorded").call,
+            _ => self.take_old_outcome(&key.name).expect("an open call's key is recorded").call,
         };
         let timer = self.add_to_timer(Kept { key: hash, call, outcome });
-        self.db.keys.put(hash, KeyRow::Ended(timer));
+        self.db.keys.set(place, hash, Some(KeyRow::Ended(timer)));
     }
 
     fn add_to_timer(&mut self, kept: Kept) -> TimerKey {

@@ -7,30 +7,27 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{
     ClientStep,
-    door::{Line, size_bytes},
-    keys::{Pin, places_of},
+    door::{Line, Waiting, size_bytes},
 };
 use crate::{
-    Refusal, Reply, Request, RequestId, StreamId,
+    Refusal, Reply, Request,
     limits::DOOR_BYTES,
     state::{Slot, VatId},
     waits::{Probing, Waiter},
 };
 
-type Fetching = (StreamId, RequestId, Request, Pin);
-
 #[derive(Default)]
 pub(super) struct Lanes {
     /// None is empty.
-    by_line: BTreeMap<Option<Line>, VecDeque<Fetching>>,
+    by_line: BTreeMap<Option<Line>, VecDeque<Box<Waiting>>>,
     requests: u64,
     bytes: usize,
 }
 
 impl ClientStep<'_> {
     /// Returns the vat that the request calls, if that is known.
-    pub(super) fn need_request(&mut self, request: &Request) -> Option<VatId> {
-        places_of(request).iter().flatten().for_each(|key| self.need_key(key));
+    pub(super) fn need_request(&mut self, Waiting { request, keys, .. }: &Waiting) -> Option<VatId> {
+        keys.iter().for_each(|key| self.need_key(key));
         let target = self.need_url(request.target());
         match request {
             Request::Call { args, .. } => {
@@ -49,35 +46,36 @@ impl ClientStep<'_> {
     }
 
     /// Gives the request to the door, once its rows are at hand.
-    pub(super) fn fetch_and_queue(&mut self, stream: StreamId, id: RequestId, request: Request) {
-        let is_at_hand = self.prefetch(|step| _ = step.need_request(&request));
+    pub(super) fn fetch_and_queue(&mut self, waiting: Box<Waiting>) {
+        let is_at_hand = self.prefetch(|step| _ = step.need_request(&waiting));
         let lanes = &self.clients.lanes;
         if is_at_hand && lanes.by_line.is_empty() {
-            return self.queue_request(stream, id, request);
+            return self.queue_request(waiting);
         }
         // Its key has not been read, so it cannot be told that nothing ran.
         if lanes.requests >= self.limits.open_requests as u64 || lanes.bytes > DOOR_BYTES {
-            return self.reply(id, Reply::Refused(Refusal::Evicted));
+            return self.reply(waiting.first, Reply::Refused(Refusal::Evicted));
         }
-        self.join_lane(None, stream, id, request);
+        self.join_lane(None, waiting);
     }
 
-    fn join_lane(&mut self, line: Option<Line>, stream: StreamId, id: RequestId, request: Request) {
+    fn join_lane(&mut self, line: Option<Line>, mut waiting: Box<Waiting>) {
         let lanes = &mut self.clients.lanes;
-        (lanes.requests, lanes.bytes) = (lanes.requests + 1, lanes.bytes + size_bytes(&request));
+        (lanes.requests, lanes.bytes) = (lanes.requests + 1, lanes.bytes + size_bytes(&waiting.request));
         let lane = lanes.by_line.entry(line).or_default();
-        let pin = self.clients.pins.pin(&request);
-        lane.push_back((stream, id, request, pin));
+        waiting.pin = self.clients.pins.pin(&waiting.keys);
+        lane.push_back(waiting);
         if lane.len() == 1 {
             self.advance_lane(line);
         }
     }
 
     fn advance_lane(&mut self, lane: Option<Line>) {
-        while let Some((stream, id, request, pin)) = self.next_in_lane(lane) {
-            match lane.is_none().then(|| self.line_for(&request)) {
-                line @ Some(Line::Of(_)) => self.join_lane(line, stream, id, request),
-                _ => self.queue_request(stream, id, request),
+        while let Some(mut waiting) = self.next_in_lane(lane) {
+            let pin = std::mem::take(&mut waiting.pin);
+            match lane.is_none().then(|| self.line_for(&waiting.request)) {
+                line @ Some(Line::Of(_)) => self.join_lane(line, waiting),
+                _ => self.queue_request(waiting),
             }
             self.clients.pins.unpin(pin);
         }
@@ -91,15 +89,15 @@ impl ClientStep<'_> {
         }
     }
 
-    fn next_in_lane(&mut self, lane: Option<Line>) -> Option<Fetching> {
+    fn next_in_lane(&mut self, lane: Option<Line>) -> Option<Box<Waiting>> {
         let mut queue = self.clients.lanes.by_line.remove(&lane)?;
-        let (_, _, request, _) = queue.front().expect("no lane is empty");
+        let waiting @ Waiting { request, .. } = &**queue.front().expect("no lane is empty");
         let mut waits_for_all = false;
         let is_at_hand = self.is_at_hand(Waiter::Requests(lane), |step| {
             let is_for_all = lane.is_none() && !matches!(step.line_for(request), Line::Of(_));
             waits_for_all = is_for_all && step.knows_url(request.target());
             if lane.is_some() || is_for_all {
-                step.need_request(request);
+                step.need_request(waiting);
             }
         });
         let may_go = is_at_hand && (!waits_for_all || self.clients.lanes.by_line.is_empty());
@@ -107,8 +105,8 @@ impl ClientStep<'_> {
         if !queue.is_empty() {
             lanes.by_line.insert(lane, queue);
         }
-        next.inspect(|(_, _, request, _)| {
-            (lanes.requests, lanes.bytes) = (lanes.requests - 1, lanes.bytes - size_bytes(request))
+        next.inspect(|next| {
+            (lanes.requests, lanes.bytes) = (lanes.requests - 1, lanes.bytes - size_bytes(&next.request))
         })
     }
 }

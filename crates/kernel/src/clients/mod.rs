@@ -22,20 +22,19 @@ mod waits;
 
 use std::{cell::LazyCell, ops::Deref, rc::Rc};
 
-use smol_str::SmolStr;
 use vatkeep_abi::{MAX_BODY_BYTES, MAX_METHOD_BYTES, MAX_REFS};
 use vatkeep_wire::{Tag, Token};
 
-use self::waits::Callee;
+use self::{door::Waiting, keys::Key, waits::Callee};
 use crate::{
     ClientValue, MAX_IDEMPOTENCY_KEY_BYTES, Output, Refusal, Reply, Request, RequestId,
-    graph::{Way, undeliverable},
+    graph::{Slots, Way, undeliverable},
     load::Pressure,
     peers::Peers,
     policy::Class,
     state::{
-        Backing, ClientRows, ClientTables, Group, Message, OutcomeKey, PromiseId, Recorded, Slot, Tail,
-        Timer, TimerKey,
+        Backing, ClientRows, ClientTables, Group, Message, OutcomeKey, PromiseId, REF_BYTES, Recorded, Slot,
+        Tail, Timer, TimerKey,
     },
     step::step,
     vats::Vats,
@@ -149,19 +148,20 @@ impl Clients {
 }
 
 /// What to do about a request that is not refused.
-enum Verdict {
+enum Verdict<'a> {
     Reply(Reply),
     /// With what the call was to, unless this is a look-up.
     Wait(PromiseId, Option<Callee>),
-    Run(Admitted),
+    Run(Admitted<'a>),
 }
 
 /// A new call that there is room for. Nothing of it is stored yet.
-struct Admitted {
+struct Admitted<'a> {
     way: Way,
-    method: SmolStr,
-    args: Message,
-    key: Option<OutcomeKey>,
+    method: &'a str,
+    body: &'a [u8],
+    slots: Slots,
+    key: Option<&'a Key>,
     /// Of the method and arguments, if it has a key.
     digest: Tag,
     /// An earlier try may have been called pending.
@@ -172,14 +172,11 @@ fn callee(way: Way, method: &str) -> Callee {
     Callee { vat: if let Way::Vat(vat, _) = way { Some(vat) } else { None }, method: method.into() }
 }
 
-fn outcome_key(target: Token, key: &str) -> Result<OutcomeKey, Refusal> {
+/// Unless it is too short or too long.
+#[inline]
+fn outcome_key(target: Token, key: &str) -> Option<OutcomeKey> {
     let key = vatkeep_requests::plain_key(key);
-    if key.is_empty() || key.len() > MAX_IDEMPOTENCY_KEY_BYTES {
-        return Err(Refusal::Invalid(format!(
-            "an idempotency key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes"
-        )));
-    }
-    Ok((target, Tail::from_slice(key.as_bytes())))
+    (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()).then(|| (target, Tail::from_slice(key.as_bytes())))
 }
 
 pub(crate) fn check_size(value: &ClientValue) -> Result<(), Refusal> {
@@ -196,7 +193,7 @@ impl ClientStep<'_> {
         self.clients.waiters.open(id, &request);
         match self.past.unavailable().or_else(|| self.suspension(id, &request)) {
             Some(refusal) => self.reply(id, Reply::Refused(refusal)),
-            None => self.fetch_and_queue(stream, id, request),
+            None => self.fetch_and_queue(Waiting::new(stream, id, request)),
         }
     }
 
@@ -226,10 +223,6 @@ impl ClientStep<'_> {
         }));
     }
 
-    fn wait_for(&mut self, ids: &[RequestId], promise: PromiseId) {
-        ids.iter().for_each(|&id| self.clients.waiters.wait(id, promise));
-    }
-
     /// After the step, since a call that has ended in it needs no place.
     fn evict_excess(&mut self) {
         while let Some(id) = self.clients.waiters.excess(self.limits.open_requests) {
@@ -237,18 +230,16 @@ impl ClientStep<'_> {
         }
     }
 
-    fn judge(&mut self, request: Request, is_late: bool) -> Result<Verdict, Refusal> {
+    fn judge<'a>(&mut self, waiting: &'a Waiting, is_late: bool) -> Result<Verdict<'a>, Refusal> {
         let pending =
             |promise, wait| if wait { Verdict::Wait(promise, None) } else { Verdict::Reply(Reply::Pending) };
-        match request {
-            Request::Call { target, method, args, key, predates_restore } => {
-                self.judge_call(target, method, args, key.as_deref(), predates_restore, is_late)
-            }
-            Request::Outcome { target, key, wait } => {
-                let key = self.stored_key(target, &key)?;
-                let recorded = self.recorded(&key)?;
+        match waiting.request {
+            Request::Call { .. } => self.judge_call(waiting, is_late),
+            Request::Outcome { target, wait, .. } => {
+                let key = self.stored_key(&waiting.keys)?;
+                let recorded = self.recorded(key)?;
                 let Some(recorded) =
-                    recorded.filter(|it| !(it.was_turned_back() && self.is_key_restored(&key)))
+                    recorded.filter(|it| !(it.was_turned_back() && self.is_key_restored(key)))
                 else {
                     self.url(target)?;
                     return Err(self.unknown_key());
@@ -286,38 +277,33 @@ impl ClientStep<'_> {
         }
     }
 
-    fn recorded(&mut self, key: &OutcomeKey) -> Result<Option<Recorded>, Refusal> {
-        self.check_not_revoked(key.0)?;
+    fn recorded(&mut self, key: &Key) -> Result<Option<Recorded>, Refusal> {
+        self.check_not_revoked(key.name.0)?;
         Ok(self.recorded_under(key))
     }
 
-    fn judge_call(
-        &mut self,
-        target: Token,
-        method: String,
-        args: ClientValue,
-        key: Option<&str>,
-        predates_restore: bool,
-        is_late: bool,
-    ) -> Result<Verdict, Refusal> {
-        check_size(&args)?;
+    fn judge_call<'a>(&mut self, waiting: &'a Waiting, is_late: bool) -> Result<Verdict<'a>, Refusal> {
+        let Request::Call { target, ref method, ref args, ref key, predates_restore } = waiting.request
+        else {
+            unreachable!("it is a call")
+        };
+        check_size(args)?;
         if method.is_empty() || method.len() > MAX_METHOD_BYTES {
             return Err(Refusal::Invalid(format!("a method name must have 1 to {MAX_METHOD_BYTES} bytes")));
         }
-        let (spelling, past) = (key, self.past);
-        let key = key.map(|key| self.stored_key(target, key)).transpose()?;
+        let (spelling, past) = (key.as_deref(), self.past);
+        let key = spelling.map(|_| self.stored_key(&waiting.keys)).transpose()?;
         // It is most of what a call would cost to refuse.
         let hash =
-            LazyCell::new(|| past.call_hash(&method, spelling::canonical(&args).as_ref().unwrap_or(&args)));
+            LazyCell::new(|| past.call_hash(method, spelling::canonical(args).as_ref().unwrap_or(args)));
         let is_same_call = |recorded: Tag| {
             // Until row format 5, the digest was of the arguments as they were spelt.
             recorded == *hash
-                || recorded == past.call_hash(&method, &args)
-                || spelling::canonical_in_0_6(&args)
-                    .is_some_and(|it| recorded == past.call_hash(&method, &it))
+                || recorded == past.call_hash(method, args)
+                || spelling::canonical_in_0_6(args).is_some_and(|it| recorded == past.call_hash(method, &it))
         };
         let mut is_announced = false;
-        if let Some(key) = &key
+        if let Some(key) = key
             && let Some(recorded) = self.recorded(key)?
         {
             match recorded.outcome {
@@ -329,7 +315,7 @@ impl ClientStep<'_> {
                 }
                 Err(promise) => {
                     let way = self.url(target).ok().map(|target| self.way(target));
-                    return Ok(Verdict::Wait(promise, way.map(|way| callee(way, &method))));
+                    return Ok(Verdict::Wait(promise, way.map(|way| callee(way, method))));
                 }
             }
         } else if spelling.and_then(|key| self.folded_call(target, key)).is_some_and(is_same_call) {
@@ -337,20 +323,28 @@ impl ClientStep<'_> {
         }
         let target = self.url(target)?;
         // A call that the backup had turned back may have been repeated in the history that was lost.
-        if predates_restore && key.as_ref().is_some_and(|key| !is_announced || self.is_key_restored(key)) {
+        if predates_restore && key.is_some_and(|key| !is_announced || self.is_key_restored(key)) {
             return Err(Refusal::KeyLost);
         }
-        let (way, args) = (self.way(target), self.client_message(args.clone())?);
+        let (way, slots) = (self.way(target), self.slots_of(args)?);
         self.policy().admit_at_door(way, is_late).map_err(Refusal::Busy)?;
         self.clients.admitted += 1;
-        let room = self.policy().admit_along(Class::Outside, way, args.size_bytes());
+        let room = self.policy().admit_along(
+            Class::Outside,
+            way,
+            (args.body.len() + REF_BYTES * slots.len()) as u64,
+        );
         room.map_err(|code| Refusal::Busy(undeliverable(code).into()))?;
         let digest = if key.is_some() { *hash } else { Tag([0; 16]) };
-        Ok(Verdict::Run(Admitted { way, method: method.as_str().into(), args, key, digest, is_announced }))
+        Ok(Verdict::Run(Admitted { way, method, body: &args.body, slots, key, digest, is_announced }))
     }
 
     pub(crate) fn client_message(&mut self, value: ClientValue) -> Result<Message, Refusal> {
-        let slots = value.refs.iter().map(|token| self.url(*token)).collect::<Result<_, _>>()?;
-        Ok(Message { body: value.body.into(), slots })
+        Ok(Message { slots: self.slots_of(&value)?[..].into(), body: value.body.into() })
+    }
+
+    fn slots_of(&mut self, value: &ClientValue) -> Result<Slots, Refusal> {
+        let mut slots = Slots::new();
+        value.refs.iter().try_for_each(|token| self.url(*token).map(|slot| slots.push(slot))).map(|()| slots)
     }
 }

@@ -15,6 +15,8 @@ use crate::ClientValue;
 const MAX_DEPTH: usize = 128;
 /// How `{"$ref": place}` begins.
 const REFERENCE: &[u8] = b"\xa1\x64$ref";
+/// How a string of 16 bytes begins.
+const TOKEN_HEAD: u8 = 0x50;
 /// The first bytes of texts of 0 to 23 bytes.
 const SHORT_TEXTS: Range<u8> = 0x60..0x78;
 /// The floats that are within the range of the gateway's integers.
@@ -63,6 +65,33 @@ impl Copier<'_> {
         Some(())
     }
 
+    /// Copies the head of anything but a float, a tag or a simple value, if it has its shortest form, as the gateway's do.
+    #[inline]
+    fn copy_head(&mut self) -> Option<Header> {
+        let (&first, rest) = self.rest.split_first()?;
+        let (number, width) = match first & 31 {
+            small @ 0..24 => (small.into(), 0),
+            info @ 24..28 => {
+                let width = 1 << (info - 24);
+                let number = rest.get(..width)?.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
+                (number >= 24 && number >> (4 * width) > 0).then_some((number, width))?
+            }
+            _ => return None,
+        };
+        let length = Some(usize::try_from(number).ok()?);
+        let header = match first >> 5 {
+            0 => Header::Positive(number),
+            1 => Header::Negative(number),
+            2 => Header::Bytes(length),
+            3 => Header::Text(length),
+            4 => Header::Array(length),
+            5 => Header::Map(length),
+            _ => return None,
+        };
+        self.out.extend_from_slice(self.rest.split_off(..=width)?);
+        Some(header)
+    }
+
     fn push(&mut self, header: Header) -> Option<()> {
         Encoder::from(&mut self.out).push(header).ok()
     }
@@ -75,7 +104,11 @@ impl Copier<'_> {
             self.rest = rest;
             return self.reference();
         }
-        let header = self.pull().filter(|_| depth < MAX_DEPTH)?;
+        (depth < MAX_DEPTH).then_some(())?;
+        if let Some(header) = self.copy_head() {
+            return self.contents(header, depth);
+        }
+        let header = self.pull()?;
         if let Header::Float(whole) = header
             && whole.fract() == 0.0
             && self.integers.contains(&whole)
@@ -85,6 +118,11 @@ impl Copier<'_> {
             return self.integer(whole);
         }
         self.push(header)?;
+        self.contents(header, depth)
+    }
+
+    #[inline]
+    fn contents(&mut self, header: Header, depth: usize) -> Option<()> {
         match header {
             Header::Bytes(length) | Header::Text(length) => self.out.extend(self.rest.split_off(..length?)?),
             Header::Array(length) => (0..length?).try_for_each(|_| self.value(depth + 1))?,
@@ -109,11 +147,16 @@ impl Copier<'_> {
     }
 
     fn reference(&mut self) -> Option<()> {
-        self.pull().filter(|place| *place == Header::Positive(self.refs_seen as u64))?;
+        match self.rest {
+            [place @ 0..24, rest @ ..] if usize::from(*place) == self.refs_seen => self.rest = rest,
+            _ => _ = self.pull().filter(|place| *place == Header::Positive(self.refs_seen as u64))?,
+        }
         let token = self.refs.get(self.refs_seen)?;
         self.refs_seen += 1;
         self.out.extend(REFERENCE);
-        Encoder::from(&mut self.out).bytes(&token.0, None).ok()
+        self.out.push(TOKEN_HEAD);
+        self.out.extend(token.0);
+        Some(())
     }
 
     fn key(&mut self, depth: usize) -> Option<()> {

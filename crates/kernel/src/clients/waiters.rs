@@ -3,7 +3,7 @@
 //! A call and its outcome are rows, so a caller with a key loses nothing by being told to ask again. A newcomer is
 //! therefore never refused for want of a place: the longest wait is evicted, which is one for a peer that is away.
 
-use std::collections::BTreeSet;
+use std::collections::{VecDeque, hash_map::Entry};
 
 use smallvec::SmallVec;
 
@@ -21,7 +21,7 @@ enum Lane {
 
 struct Open {
     lane: Lane,
-    url: UrlNumber,
+    url: Token,
     is_call: bool,
     /// The promise that it waits for, once it has got that far.
     awaited: Option<PromiseId>,
@@ -32,17 +32,33 @@ pub(super) struct Waiters {
     open: Lookup<RequestId, Open>,
     by_promise: Lookup<PromiseId, Waiting>,
     /// Those that wait for a promise, oldest first.
-    lanes: [BTreeSet<RequestId>; 2],
+    lanes: [Roll; 2],
     /// The same, by the URL that each came by.
-    by_url: BTreeSet<(UrlNumber, RequestId)>,
+    by_url: Lookup<Token, Roll>,
 }
 
-/// A token, in a form that is compared with no call to `memcmp`.
-type UrlNumber = (u64, u64);
+/// Requests in the order that they began to wait. One that leaves from the middle stays until half have.
+#[derive(Default)]
+struct Roll {
+    ids: VecDeque<RequestId>,
+    live: usize,
+}
 
-fn number_of(url: Token) -> UrlNumber {
-    let number = u128::from_ne_bytes(url.0);
-    (number as u64, (number >> 64) as u64)
+impl Roll {
+    fn add(&mut self, id: RequestId) {
+        self.ids.push_back(id);
+        self.live += 1;
+    }
+
+    /// It is no longer `open`.
+    fn strike(&mut self, id: RequestId, open: &Lookup<RequestId, Open>) {
+        self.live -= 1;
+        self.ids.pop_front_if(|first| *first == id);
+        if self.ids.len() > 2 * self.live {
+            self.ids.retain(|id| open.contains_key(id));
+            self.ids.shrink_to(4096.max(2 * self.live));
+        }
+    }
 }
 
 /// A request that leaves stays in `ids` until half have, so that any number may wait for one promise.
@@ -61,7 +77,7 @@ impl Waiters {
         let is_keyless = matches!(request, Request::Call { key: None, .. });
         let lane = if is_keyless { Lane::Keyless } else { Lane::Repeatable };
         let is_call = matches!(request, Request::Call { .. });
-        self.open.insert(id, Open { lane, url: number_of(request.target()), is_call, awaited: None });
+        self.open.insert(id, Open { lane, url: request.target(), is_call, awaited: None });
     }
 
     pub fn is_open(&self, id: RequestId) -> bool {
@@ -69,8 +85,7 @@ impl Waiters {
     }
 
     pub fn url_of(&self, id: RequestId) -> Option<Token> {
-        let (low, high) = self.open.get(&id)?.url;
-        Some(Token((u128::from(high) << 64 | u128::from(low)).to_ne_bytes()))
+        Some(self.open.get(&id)?.url)
     }
 
     pub fn awaits(&self, promise: PromiseId) -> bool {
@@ -78,7 +93,7 @@ impl Waiters {
     }
 
     fn waiting(&self) -> usize {
-        self.lanes.iter().map(BTreeSet::len).sum()
+        self.lanes.iter().map(|lane| lane.live).sum()
     }
 
     /// How many have yet to have their turn.
@@ -86,21 +101,21 @@ impl Waiters {
         self.open.len() - self.waiting()
     }
 
-    pub fn wait(&mut self, id: RequestId, promise: PromiseId) {
-        let Some(Open { lane, url, awaited, .. }) = self.open.get_mut(&id) else { return };
-        self.by_url.insert((*url, id));
-        *awaited = Some(promise);
-        self.lanes[*lane as usize].insert(id);
-        let waiting = self.by_promise.entry(promise).or_default();
-        waiting.ids.push(id);
-        waiting.live += 1;
-    }
-
-    /// Times the call that those who wait for this promise made, unless it is being timed.
-    pub fn time(&mut self, promise: PromiseId, timing: Timing) {
-        if let Some(waiting) = self.by_promise.get_mut(&promise) {
-            waiting.timing.get_or_insert(timing);
+    /// Unless none of them is open, `note` is then shown all who wait for the promise.
+    pub fn wait(&mut self, ids: &[RequestId], promise: PromiseId, note: impl FnOnce(&mut Waiting)) {
+        if !ids.iter().any(|id| self.open.contains_key(id)) {
+            return;
         }
+        let waiting = self.by_promise.entry(promise).or_default();
+        for &id in ids {
+            let Some(Open { lane, url, awaited, .. }) = self.open.get_mut(&id) else { continue };
+            *awaited = Some(promise);
+            self.by_url.entry(*url).or_default().add(id);
+            self.lanes[*lane as usize].add(id);
+            waiting.ids.push(id);
+            waiting.live += 1;
+        }
+        note(waiting);
     }
 
     pub fn set_unannounced(&mut self, promise: PromiseId, is_unannounced: bool) {
@@ -111,17 +126,21 @@ impl Waiters {
 
     /// Those that came by this URL and wait for a promise, and whether each is a call.
     pub fn waiting_at(&self, url: Token) -> Vec<(RequestId, bool)> {
-        let url = number_of(url);
-        let ids = self.by_url.range((url, RequestId(0))..=(url, RequestId(u64::MAX)));
-        ids.map(|(_, id)| (*id, self.open[id].is_call)).collect()
+        let ids = self.by_url.get(&url).into_iter().flat_map(|roll| &roll.ids);
+        ids.filter_map(|id| Some((*id, self.open.get(id)?.is_call))).collect()
     }
 
     /// Whether it was open.
     pub fn close(&mut self, id: RequestId) -> bool {
         let Some(Open { lane, url, awaited, .. }) = self.open.remove(&id) else { return false };
         let Some(promise) = awaited else { return true };
-        self.lanes[lane as usize].remove(&id);
-        self.by_url.remove(&(url, id));
+        self.lanes[lane as usize].strike(id, &self.open);
+        if let Entry::Occupied(mut roll) = self.by_url.entry(url) {
+            roll.get_mut().strike(id, &self.open);
+            if roll.get().live == 0 {
+                roll.remove();
+            }
+        }
         if let Some(waiting) = self.by_promise.get_mut(&promise) {
             waiting.live -= 1;
             if waiting.live == 0 {
@@ -137,15 +156,19 @@ impl Waiters {
     pub fn take(&mut self, promise: PromiseId) -> Option<Waiting> {
         let mut waiting =
             if self.by_promise.is_empty() { return None } else { self.by_promise.remove(&promise)? };
-        waiting.ids.retain(|id| self.open.get(id).is_some_and(|open| open.awaited == Some(promise)));
+        if waiting.ids.len() > waiting.live {
+            waiting.ids.retain(|id| self.open.get(id).is_some_and(|open| open.awaited == Some(promise)));
+        }
         Some(waiting)
     }
 
     /// If more than `places` wait, the oldest in the longer lane.
-    pub fn excess(&self, places: usize) -> Option<RequestId> {
-        let [repeatable, keyless] = &self.lanes;
-        let longer = if keyless.len() > repeatable.len() { keyless } else { repeatable };
-        (self.waiting() > places).then(|| longer.first().copied())?
+    pub fn excess(&mut self, places: usize) -> Option<RequestId> {
+        (self.waiting() > places).then_some(())?;
+        let [repeatable, keyless] = &mut self.lanes;
+        let longer = if keyless.live > repeatable.live { keyless } else { repeatable };
+        while longer.ids.pop_front_if(|id| !self.open.contains_key(id)).is_some() {}
+        longer.ids.front().copied()
     }
 
     /// Each open request, in order, and whether it had got as far as a promise.

@@ -31,6 +31,8 @@ pub(super) struct Timing {
 pub(super) struct Timings {
     series: Vec<(Option<Callee>, Waits)>,
     places: Lookup<Option<Callee>, usize>,
+    /// The series of the last call to end.
+    last: usize,
     /// Replies that have yet to pass the gate, in order, each with its series and its call's arrival.
     leaving: VecDeque<(RequestId, usize, i64)>,
     pub gauge: Gauge,
@@ -39,12 +41,15 @@ pub(super) struct Timings {
 impl Timings {
     /// The call has ended. If `reply` is being sent, it is timed until that leaves.
     pub fn ended(&mut self, Timing { callee, since_us }: Timing, reply: Option<RequestId>, now_us: u64) {
-        let callee = callee
-            .filter(|it| self.series.len() < MOST_SERIES || self.places.contains_key(&Some(it.clone())));
-        let place = *self.places.entry(callee).or_insert_with_key(|callee| {
-            self.series.push((callee.clone(), Waits::default()));
-            self.series.len() - 1
-        });
+        if self.series.get(self.last).is_none_or(|(last, _)| *last != callee) {
+            let callee = callee
+                .filter(|it| self.series.len() < MOST_SERIES || self.places.contains_key(&Some(it.clone())));
+            self.last = *self.places.entry(callee).or_insert_with_key(|callee| {
+                self.series.push((callee.clone(), Waits::default()));
+                self.series.len() - 1
+            });
+        }
+        let place = self.last;
         match reply {
             Some(id) => self.leaving.push_back((id, place, since_us)),
             None => self.series[place].1.add(now_us.saturating_add_signed(-since_us)),

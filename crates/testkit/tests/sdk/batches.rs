@@ -32,6 +32,8 @@ pub enum Then {
     Trap,
 }
 
+type Paired = (u64, Ref<Drawer>);
+
 impl Vat for Till {
     fn start(_: Args) -> Result<Ref<Self>> {
         Ok(Ref::new(Self::default()))
@@ -98,16 +100,13 @@ impl Till {
 
 #[methods]
 impl Drawer {
-    pub async fn pair(this: Ref<Self>, other: Ref<Drawer>) -> Result<(u64, Ref<Drawer>)> {
+    pub async fn pair(this: Ref<Self>, other: Ref<Drawer>) -> Result<Paired> {
         Ok((this.read(|drawer| drawer.name), other))
     }
 
     /// It throws after a wait, if a drawer is paired with itself.
     #[batch(pair)]
-    async fn pair_many(
-        this: Ref<Self>,
-        batch: Batch<(Ref<Drawer>,), (u64, Ref<Drawer>), Ref<Self>>,
-    ) -> Result<()> {
+    async fn pair_many(this: Ref<Self>, batch: Batch<(Ref<Drawer>,), Paired, Ref<Self>>) -> Result<()> {
         let names = Vec::from_iter(batch.items.iter().map(|item| item.target.read(|drawer| drawer.name)));
         this.read(|drawer| drawer.till).update(|till| till.cranks.push(names.clone()));
         for (item, name) in batch.items.iter().zip(names) {

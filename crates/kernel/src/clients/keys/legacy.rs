@@ -10,7 +10,7 @@
 use vatkeep_requests::{folded_key, plain_key};
 use vatkeep_wire::{Tag, Token};
 
-use super::hash;
+use super::{Key, hash};
 use crate::{
     MAX_IDEMPOTENCY_KEY_BYTES,
     clients::{ClientStep, outcome_key},
@@ -20,14 +20,16 @@ use crate::{
 
 /// Where a key in quotes is, if it was stored before row format 5.
 pub(super) fn with_quotes(target: Token, spelling: &str) -> Option<OutcomeKey> {
-    let could_be_stored = spelling.len() <= MAX_IDEMPOTENCY_KEY_BYTES && plain_key(spelling) != spelling;
+    let could_be_stored = spelling.starts_with('"')
+        && spelling.len() <= MAX_IDEMPOTENCY_KEY_BYTES
+        && plain_key(spelling) != spelling;
     could_be_stored.then(|| (target, Tail::from_slice(spelling.as_bytes())))
 }
 
 impl ClientStep<'_> {
     /// The digest of the call that may have been stored for this key by version 0.6.
     pub(in crate::clients) fn folded_call(&mut self, target: Token, spelling: &str) -> Option<Tag> {
-        let key = outcome_key(target, folded_key(&plain_key(spelling))?).ok()?;
+        let key = Key::new(outcome_key(target, folded_key(&plain_key(spelling))?)?);
         self.recorded_under(&key).filter(|it| !it.was_turned_back()).map(|it| it.call)
     }
 
