@@ -89,13 +89,14 @@ impl View<'_> {
         alarms.extend(failures.iter().flatten().map(ToString::to_string));
         let archive = self.shared.archive_report();
         alarms.extend(archive.alarm);
+        let backup = lock(&self.shared.figures).backup.map(|it| it.to_string());
         NodeInfo {
             id: config.id,
             name: config.name.clone(),
             client_address: config.client_url(),
             started_as: Some(config.name_and_ports()),
             alarms,
-            backup: lock(&self.shared.figures).backup.map(|it| it.to_string()),
+            backup,
             archive_lag_ms: archive.lag.map(|lag| lag.as_micros().div_ceil(1000) as u64),
             copies: copies.map(|status| describe(self.shared, status)),
         }
