@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Progress, Result, Share, Store};
+use vatkeep_store::{Progress, Result, Share, Store, unpack};
 
 use crate::{
     core::Context,
@@ -74,8 +74,9 @@ impl Receiving {
         match &piece.content {
             Content::Start { .. } => {}
             Content::Rows(rows) => store.install_chunk(rows)?,
-            Content::Part { rows, share } => {
-                store.install_chunk(rows)?;
+            Content::Part { packed, share } => {
+                let Some(rows) = unpack(packed) else { return Ok(false) };
+                store.install_chunk(&rows)?;
                 self.note_part(store, *share, context)?;
             }
             Content::End { .. } => self.open = false,

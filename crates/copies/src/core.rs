@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use vatkeep_store::{Disk, Entries, Entry, Error, Options, Result, SimDisk, Store};
+use vatkeep_store::{Disk, Entries, Entry, Error, Options, Result, SimDisk, Store, Throttle};
 
 use crate::{
     Config, Output, Packets, Status, Trouble,
@@ -24,7 +24,6 @@ const RETRY_TICKS: u64 = 5;
 /// For how long a copy that has stepped aside is passed over the first time. It doubles each time, up to a limit.
 const UNFIT_TICKS: u64 = 600;
 const MOST_UNFIT_DOUBLINGS: u32 = 6;
-const PIECES_PER_MAINTENANCE: u32 = 64;
 
 /// The step that the kernel's thread is in, and the oldest read that a call waits for. Each is any number that changes
 /// when that ends, or `None` if there is none.
@@ -60,7 +59,8 @@ pub(crate) struct Context {
     /// How many notices there have been, and the last.
     pub notice: (u64, Bytes),
     pub syncs: Times,
-    pub in_hand: InHand,
+    /// `None` in a tick that is being made up.
+    pub in_hand: Option<InHand>,
     /// When the job that is out in [`Lane::Maintain`] began.
     pub maintaining_since_us: Option<u64>,
     pub has_certificate_expired: bool,
@@ -122,25 +122,25 @@ pub struct Core {
     /// Why the store is closed. While it is damaged, `running` only listens, on an empty stand-in.
     trouble: Option<Error>,
     openings: u64,
-    busy: [bool; 2],
-    /// So that a store which always has a checkpoint to make still sends one.
-    pieces_since_maintenance: u32,
-    /// Nor do pieces go ahead of maintenance for longer than that last took, or slow reads would stall the kernel.
-    pieces_turn_us: u64,
+    busy: [bool; 3],
     retry_tick: u64,
     room_tick: u64,
     times_unfit: u32,
     wake_at: u64,
     rest: Rest,
     sleep_beats: u64,
+    /// So many ticks from `wake_at` on can wait for the next step. See `idling`.
+    spare_ticks: u64,
 }
 
 /// Slow disk work, done outside the core. Each lane has at most one job out.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub enum Lane {
     Sync,
-    /// Checkpoints, and the reading of one, or of old entries, for another copy.
+    /// Checkpoints and merges.
     Maintain,
+    /// A checkpoint's rows, or old entries, for another copy.
+    Read,
 }
 
 /// Run it, at once or later, and give the result to [`Core::finish`].
@@ -153,7 +153,7 @@ pub struct Job {
     mark: u64,
     may_confirm_alone: bool,
     reading: Option<Read>,
-    has_traffic: bool,
+    throttle: Option<Throttle>,
 }
 
 /// For another copy.
@@ -169,15 +169,15 @@ pub struct Done {
 }
 
 impl Job {
-    /// It reads a piece of a checkpoint, which would take the disk and the network from records that someone awaits.
-    pub fn competes_with_traffic(&self) -> bool {
-        matches!(self.reading, Some(Read::Piece(_))) && self.has_traffic
+    /// If it reads a piece of a checkpoint beside records that someone awaits. Its lane should then rest as this says.
+    pub fn throttle(&self) -> Option<Throttle> {
+        self.throttle.filter(|_| matches!(self.reading, Some(Read::Piece(_))))
     }
 
     /// Lets it use other threads, unless that would take from traffic.
     pub(crate) fn hurried(mut self) -> Self {
         if let Some(Read::Piece(reading)) = &mut self.reading {
-            reading.is_hurried = !self.has_traffic;
+            reading.is_hurried = self.throttle.is_none_or(|it| it.is_open());
         }
         self
     }
@@ -185,9 +185,9 @@ impl Job {
     pub fn run(mut self) -> Done {
         let result = match (self.lane, &mut self.reading) {
             (Lane::Sync, _) => self.store.sync_as(self.may_confirm_alone).map(|_| false),
-            (Lane::Maintain, None) => self.store.maintain(),
-            (Lane::Maintain, Some(Read::Piece(reading))) => reading.run().map(|()| false),
-            (Lane::Maintain, Some(Read::Entries(unread, read))) => {
+            (_, None) => self.store.maintain(),
+            (_, Some(Read::Piece(reading))) => reading.run().map(|()| false),
+            (_, Some(Read::Entries(unread, read))) => {
                 unread.try_for_each(|entry| entry.map(|entry| read.push(entry))).map(|()| false)
             }
         };
@@ -215,7 +215,7 @@ impl Core {
             noted_trouble: None,
             notice: Default::default(),
             syncs: Times::default(),
-            in_hand: InHand::default(),
+            in_hand: None,
             maintaining_since_us: None,
             has_certificate_expired: false,
             is_incarnation_settled: false,
@@ -233,15 +233,14 @@ impl Core {
             leaving: None,
             trouble: None,
             openings: 0,
-            busy: [false; 2],
-            pieces_since_maintenance: 0,
-            pieces_turn_us: 0,
+            busy: [false; 3],
             retry_tick: 0,
             room_tick: 0,
             times_unfit: 0,
             wake_at: now_us,
             rest: Rest::Asleep,
             sleep_beats: BEATS_PER_TICK,
+            spare_ticks: 0,
         };
         core.tick(now_us);
         core
@@ -253,12 +252,18 @@ impl Core {
 
     /// When to call `tick`. Any step may bring it forward.
     pub fn wake_at(&self) -> u64 {
-        self.wake_at
+        self.wake_at + self.spare_ticks * self.context.config.tick_us
     }
 
     /// Call it before each step. It times syncs and round trips.
     pub fn set_time(&mut self, now_us: u64) {
         self.context.now_us = now_us;
+        while self.spare_ticks > 0 && self.wake_at <= now_us {
+            let in_hand = self.context.in_hand.take();
+            self.running.iter_mut().for_each(Running::excuse_lateness);
+            self.wake_at += self.beat();
+            self.context.in_hand = in_hand;
+        }
         if self.rest == Rest::Dozing {
             let beats_left = self.wake_at.saturating_sub(now_us).div_ceil(self.context.beat_us()).max(1);
             let context = &mut self.context;
@@ -268,7 +273,7 @@ impl Core {
 
     /// Call it before each tick.
     pub fn watch_kernel(&mut self, in_hand: InHand) {
-        self.context.in_hand = in_hand;
+        self.context.in_hand = Some(in_hand);
     }
 
     /// What has been sent to a copy since the last call.
@@ -283,10 +288,19 @@ impl Core {
 
     /// However late it is called, it counts as on time: a copy that was paused must not blame the others.
     pub fn tick(&mut self, now_us: u64) {
-        if now_us < self.wake_at {
+        if now_us < self.wake_at() {
             return;
         }
         self.set_time(now_us);
+        if now_us >= self.wake_at {
+            let sleep_us = self.beat();
+            self.wake_at = (self.wake_at + sleep_us).max(now_us + sleep_us * 3 / 4);
+        }
+    }
+
+    /// Returns the time until the next.
+    fn beat(&mut self) -> u64 {
+        let now_us = self.context.now_us;
         if std::mem::replace(&mut self.rest, Rest::Alert) == Rest::Dozing
             && now_us >= self.wake_at + self.context.beat_us()
             && let Some(running) = &mut self.running
@@ -297,7 +311,7 @@ impl Core {
         self.context.tick = self.context.beat / BEATS_PER_TICK;
         self.leaving.iter_mut().for_each(|leaving| leaving.tick(&mut self.context));
         if self.running.is_none()
-            && self.busy == [false; 2]
+            && self.busy == [false; 3]
             && self.context.tick >= self.retry_tick
             && let Err(error) = self.open()
         {
@@ -312,9 +326,7 @@ impl Core {
         if self.rest == Rest::Asleep {
             self.context.beat += self.sleep_beats - 1;
         }
-        let sleep_us = self.sleep_beats * self.context.beat_us();
-        self.wake_at = (self.wake_at + sleep_us).max(now_us + sleep_us * 3 / 4);
-        if self.running.as_ref().is_some_and(Running::may_erase) && self.busy == [false; 2] {
+        if self.running.as_ref().is_some_and(Running::may_erase) && self.busy == [false; 3] {
             self.context.note("erasing the damaged store, which the other copies will refill".into());
             self.running = None;
             match Store::erase(&*self.disk) {
@@ -322,6 +334,13 @@ impl Core {
                 Err(error) => self.close(error),
             }
         }
+        self.count_spare_ticks();
+        self.sleep_beats * self.context.beat_us()
+    }
+
+    fn count_spare_ticks(&mut self) {
+        let running = self.running.as_ref().filter(|_| self.rest == Rest::Asleep);
+        self.spare_ticks = running.map_or(0, |running| running.spare_ticks(&self.context));
     }
 
     fn open(&mut self) -> Result<()> {
@@ -338,7 +357,7 @@ impl Core {
 
     /// The store stays open meanwhile, so that checkpoints can free space, and a copy that restarts can hear from this one.
     fn look_for_room(&mut self) {
-        let is_due = self.busy == [false; 2] && self.context.tick >= self.room_tick;
+        let is_due = self.busy == [false; 3] && self.context.tick >= self.room_tick;
         let Some(bytes) = self.context.awaited_bytes.filter(|_| is_due) else { return };
         self.room_tick = self.context.tick + RETRY_TICKS;
         self.step(|running, context| match running.store().take_room(bytes) {
@@ -375,6 +394,7 @@ impl Core {
         const WHY: &str =
             "this copy has gone back in time, as from a snapshot of its machine, and must rejoin";
         let Some(mut running) = self.running.take_if(|running| running.has_gone_back()) else { return };
+        self.spare_ticks = 0;
         self.context.note(WHY.into());
         running.stop(&mut self.context, WHY.into());
         running.store().close(std::io::Error::other(WHY).into());
@@ -392,7 +412,9 @@ impl Core {
             self.wake_at -= early_beats * context.beat_us();
             (self.rest, self.sleep_beats) = (Rest::Alert, self.sleep_beats - early_beats);
         }
-        result.map_err(|error| self.close(error)).ok()
+        let value = result.map_err(|error| self.close(error)).ok();
+        self.count_spare_ticks();
+        value
     }
 
     pub fn next_output(&mut self) -> Option<Output> {
@@ -448,32 +470,22 @@ impl Core {
         let Some(running) = self.running.as_ref().filter(|_| !self.busy[lane as usize]) else { return false };
         match lane {
             Lane::Sync => running.wants_sync(),
-            Lane::Maintain => {
-                running.wants_entries() || running.wants_piece() || self.wants_maintenance(running)
-            }
+            Lane::Maintain => self.context.tick >= self.retry_tick && running.store().needs_maintenance(),
+            Lane::Read => running.wants_entries() || running.wants_piece(),
         }
-    }
-
-    fn wants_maintenance(&self, running: &Running) -> bool {
-        self.context.tick >= self.retry_tick && running.store().needs_maintenance()
     }
 
     pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
         let running = self.running.as_ref().filter(|_| self.has_job(lane))?;
         let (store, mark, mut reading) = (running.store().clone(), running.sync_mark(), None);
         let may_confirm_alone = running.may_confirm_alone(&self.context);
-        let has_traffic = lane == Lane::Maintain && running.is_committing(&self.context);
+        let throttle = (lane == Lane::Read).then(|| running.throttle(&self.context)).flatten();
         if lane == Lane::Maintain {
             self.context.maintaining_since_us = Some(self.context.now_us);
-            let is_their_turn =
-                self.pieces_since_maintenance < PIECES_PER_MAINTENANCE && self.pieces_turn_us > 0;
-            if is_their_turn || !self.wants_maintenance(running) {
-                let (running, context) = (self.running.as_mut()?, &self.context);
-                reading = running.next_entries(context).map(|unread| Read::Entries(unread, Vec::new()));
-                reading = reading.or_else(|| running.next_reading(context).map(Box::new).map(Read::Piece));
-            }
-            self.pieces_since_maintenance =
-                if reading.is_some() { self.pieces_since_maintenance + 1 } else { 0 };
+        } else if lane == Lane::Read {
+            let (running, context) = (self.running.as_mut()?, &self.context);
+            let entries = running.next_entries(context).map(|unread| Read::Entries(unread, Vec::new()));
+            reading = Some(entries.or_else(|| running.next_reading(context).map(Box::new).map(Read::Piece))?);
         }
         self.busy[lane as usize] = true;
         Some(Job {
@@ -484,7 +496,7 @@ impl Core {
             mark,
             may_confirm_alone,
             reading,
-            has_traffic,
+            throttle,
         })
     }
 
@@ -494,16 +506,7 @@ impl Core {
         if job.opening != self.openings {
             return;
         }
-        if job.lane == Lane::Maintain {
-            let took_us = (self.context.now_us - job.began_us).max(1);
-            self.pieces_turn_us =
-                if job.reading.is_some() { self.pieces_turn_us.saturating_sub(took_us) } else { took_us };
-        }
-        if job.lane == Lane::Maintain
-            && job.reading.is_none()
-            && job.store.is_space_low()
-            && result == Ok(false)
-        {
+        if job.lane == Lane::Maintain && job.store.is_space_low() && result == Ok(false) {
             self.retry_tick = self.context.tick + RETRY_TICKS;
         }
         self.step(|running, context| {
@@ -513,9 +516,9 @@ impl Core {
                     running.synced(context, job.mark);
                     running.stand_by(context);
                 }
-                (Lane::Maintain, None, moved) => running.maintained(context, moved),
-                (Lane::Maintain, Some(Read::Piece(reading)), _) => running.send_piece(context, *reading),
-                (Lane::Maintain, Some(Read::Entries(_, read)), _) => running.send_entries(read),
+                (_, None, moved) => running.maintained(context, moved),
+                (_, Some(Read::Piece(reading)), _) => running.send_piece(context, *reading),
+                (_, Some(Read::Entries(_, read)), _) => running.send_entries(read),
             }
             Ok(())
         });
@@ -587,7 +590,7 @@ impl Core {
     /// The process is about to end. It does nothing more but tell another copy what it has promised, so that its
     /// successor need hear from only that one. Carry its messages until [`Core::has_left`].
     pub fn leave(&mut self) {
-        self.retry_tick = u64::MAX;
+        (self.retry_tick, self.spare_ticks) = (u64::MAX, 0);
         self.openings += 1;
         if let Some(running) = self.running.take() {
             self.leaving = running.leave(&mut self.context);

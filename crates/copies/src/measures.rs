@@ -53,6 +53,10 @@ pub(crate) struct Jitter {
 }
 
 impl Jitter {
+    pub fn forget_waking(&mut self) {
+        self.woken_at_us = None;
+    }
+
     /// Returns how late this was.
     pub fn wake(&mut self, now_us: u64, slept_beats: u64, beat_us: u64) -> u64 {
         let slept_us = self.woken_at_us.replace(now_us).map_or(0, |then_us| now_us.saturating_sub(then_us));

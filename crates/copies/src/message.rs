@@ -357,7 +357,7 @@ pub(crate) enum Content {
         from: Bytes,
     },
     Part {
-        rows: Bytes,
+        packed: Bytes,
         share: Share,
     },
 }

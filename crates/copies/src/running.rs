@@ -14,6 +14,7 @@ mod freshness;
 mod handing_over;
 mod health;
 mod hearing;
+mod idling;
 mod leading;
 mod lending;
 mod lineage;
@@ -32,7 +33,7 @@ use raft::{
     eraftpb::{HardState, Message, MessageType},
 };
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Error, Kind, Position, Result, Store};
+use vatkeep_store::{Error, Kind, Position, Result, Store, Throttle};
 
 use self::freshness::Freshness;
 pub(crate) use self::lineage::Held;
@@ -130,12 +131,16 @@ pub(crate) struct Running {
     has_near_follower: bool,
     health: health::Health,
     traffic: pulsing::Traffic,
+    idling: idling::Idling,
     restraint: Restraint,
     /// The operator took the lead from this copy then, so it is not preferred until it has led again.
     yielded_in_term: Option<u64>,
     request: Option<handing_over::Request>,
     sparing: sparing::Sparing,
     standing_by: standing_by::StandingBy,
+    throttle: Throttle,
+    /// An entry whose commit is being timed for that, and when it was proposed.
+    timed: Option<(u64, u64)>,
     freshness: Freshness,
 }
 
@@ -223,11 +228,14 @@ impl Running {
             has_near_follower: false,
             health: Default::default(),
             traffic: Default::default(),
+            idling: Default::default(),
             restraint: Restraint::default(),
             yielded_in_term: None,
             request: None,
             sparing: Default::default(),
             standing_by: Default::default(),
+            throttle: Throttle::default(),
+            timed: None,
             freshness,
         };
         if running.has_joined() {
@@ -310,7 +318,9 @@ impl Running {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<()> {
-        let is_due = self.is_pulsing() || self.has_busy_leader() || context.tick.is_multiple_of(REPORT_TICKS);
+        let is_idle = self.is_idle(context);
+        let report_ticks = if is_idle { idling::REPORT_TICKS } else { REPORT_TICKS };
+        let is_due = self.is_pulsing() || self.has_busy_leader() || context.tick.is_multiple_of(report_ticks);
         if is_due || !self.has_joined() || self.links.is_empty() {
             self.report_to_all(context);
         }
@@ -334,7 +344,11 @@ impl Running {
         if self.leads() {
             let writing = self.sending.keys().copied().filter(|&copy| self.may_be_writing(context, copy));
             Vec::from_iter(writing).into_iter().for_each(|copy| self.node.count_as_active(copy));
-            self.node.tick();
+            if !is_idle {
+                self.node.tick();
+            } else if context.tick.is_multiple_of(idling::HEARTBEAT_TICKS) {
+                self.node.ping();
+            }
             // Raft's own check can take twice as long, and followers that still hear this copy wait for it.
             if self.leads() && self.unheard_beats(context) >= LEASE_TICKS as u64 * BEATS_PER_TICK {
                 self.node.step_down();
@@ -372,6 +386,7 @@ impl Running {
             }
             self.report_to_all(context);
         }
+        self.note_stirring(context);
         self.clear_mark_if_due(context)?;
         self.follow_role(context);
         Ok(())
@@ -502,6 +517,13 @@ impl Running {
         }
         self.node.advance_apply_to(committed);
         self.store().commit(committed);
+        if let Some((_, began_us)) = self.timed.take_if(|(index, _)| *index <= committed) {
+            self.throttle.note(
+                context.now_us.saturating_sub(began_us),
+                context.now_us,
+                !self.sending.is_empty(),
+            );
+        }
         // An earlier leader may have proposed this copy's removal. Raft would let it lead on, unable to propose.
         if self.leads() && !self.history.current.voters.contains(&context.config.this) {
             self.node.step_down();

@@ -1,4 +1,4 @@
-//! A [`Core`] on three threads: one syncs, one checkpoints, and one keeps time.
+//! A [`Core`] on four threads: one syncs, one checkpoints, one reads for other copies, and one keeps time.
 //!
 //! No thread owns the core. Whoever has something for it (a connection, a finished sync, an idle kernel) takes the
 //! lock and queues the outputs before letting go, which keeps them in order and costs no hop between threads. Sockets
@@ -21,10 +21,6 @@ use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Store, Tenure, 
 
 use crate::{Config, Core, InHand, Job, Lane, Output, Packets, Status, Trouble};
 
-/// While the kernel has traffic, each piece of a checkpoint is followed by a delay this many times as long as it took.
-const DELAY_PER_PIECE: u32 = 3;
-/// A piece that took long may have sat out a pause, and checkpoints wait for the delay too.
-const MOST_DELAY: Duration = Duration::from_millis(200);
 /// A sync that takes longer is left to the sync thread next time, so that messages are read meanwhile.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
 /// How long a status and a hand-over wait for the core's lock.
@@ -81,6 +77,7 @@ struct Shared {
 struct Threads {
     sync: Thread,
     maintain: Thread,
+    read: Thread,
     clock: Thread,
 }
 
@@ -134,14 +131,15 @@ impl Copies {
             events,
             post,
         });
-        let [for_sync, for_checkpoints, for_clock] = [(); 3].map(|()| shared.clone());
+        let [for_sync, for_checkpoints, for_reads, for_clock] = [(); 4].map(|()| shared.clone());
         let threads = [
             spawn("sync", move || for_sync.sync()),
-            spawn("checkpoint", move || for_checkpoints.maintain()),
+            spawn("checkpoint", move || for_checkpoints.work(Lane::Maintain)),
+            spawn("refill", move || for_reads.work(Lane::Read)),
             spawn("copies-clock", move || for_clock.keep_time()),
         ];
-        let [sync, maintain, clock] = threads.each_ref().map(|handle| handle.thread().clone());
-        shared.threads.get_or_init(|| Threads { sync, maintain, clock });
+        let [sync, maintain, read, clock] = threads.each_ref().map(|handle| handle.thread().clone());
+        shared.threads.get_or_init(|| Threads { sync, maintain, read, clock });
         Self { shared, threads: threads.into() }
     }
 
@@ -279,12 +277,13 @@ impl Shared {
         let has_job = [
             core.has_job(Lane::Sync) && reader_syncs_since.is_none(),
             core.has_job(Lane::Maintain),
+            core.has_job(Lane::Read),
             core.wake_at() < std::mem::replace(wake_at_us, core.wake_at()),
         ];
         drop(state);
         addressed.into_iter().for_each(|copy| self.post.flush(copy));
-        let Threads { sync, maintain, clock } = self.threads.wait();
-        [sync, maintain, clock].into_iter().zip(has_job).filter(|it| it.1).for_each(|it| it.0.unpark());
+        let Threads { sync, maintain, read, clock } = self.threads.wait();
+        [sync, maintain, read, clock].into_iter().zip(has_job).filter(|it| it.1).for_each(|it| it.0.unpark());
     }
 
     /// Returns the copies for which messages were queued.
@@ -396,18 +395,16 @@ impl Shared {
         self.release(state);
     }
 
-    fn maintain(self: Arc<Self>) {
-        while let Some(job) = self.with(|core| core.take_job(Lane::Maintain)) {
+    fn work(self: Arc<Self>, lane: Lane) {
+        while let Some(job) = self.with(|core| core.take_job(lane)) {
             let Some(job) = job else {
                 thread::park();
                 continue;
             };
-            let (began, must_wait) = (Instant::now(), job.competes_with_traffic());
+            let (began, throttle) = (Instant::now(), job.throttle());
             let done = job.hurried().run();
             self.with(|core| core.finish(done));
-            if must_wait {
-                thread::sleep(delay_after(began.elapsed()));
-            }
+            throttle.inspect(|throttle| thread::sleep(throttle.delay_after(began.elapsed())));
         }
     }
 
@@ -431,10 +428,6 @@ impl Shared {
             thread::park_timeout(wake_at.saturating_sub(self.began.elapsed()));
         }
     }
-}
-
-fn delay_after(piece: Duration) -> Duration {
-    (piece * DELAY_PER_PIECE).min(MOST_DELAY)
 }
 
 struct LeaderLog {
@@ -483,16 +476,5 @@ impl Append for LeaderLog {
     fn fail(&mut self, error: Error) {
         let tenure = self.tenure;
         self.shared.soon(move |core| core.fail(tenure, error));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_pause_during_a_piece_does_not_put_off_checkpoints() {
-        assert_eq!(delay_after(Duration::from_millis(2)), Duration::from_millis(6));
-        assert!(delay_after(Duration::from_secs(25)) < Duration::from_secs(1));
     }
 }

@@ -10,9 +10,9 @@ use vatkeep_store::{Result, Snapshot};
 
 use crate::message::{Body, Content, Origin, Piece, Question, TransferId};
 
-const WINDOW_PIECES: usize = 8;
-/// While they take the link from no traffic.
-const HURRIED_WINDOW_PIECES: usize = 32;
+/// Enough for 2 Gbit/s over a round trip of 30 ms. A slow link is given no more than it takes in a few ticks.
+const MOST_WINDOW_PIECES: usize = 32;
+const LEAST_WINDOW_PIECES: usize = 8;
 const ASK_TICKS: u64 = 10;
 /// A sender gives up on one piece after this long. The last waits for a sync of the whole checkpoint.
 const PIECE_TICKS: u64 = 2400;
@@ -26,7 +26,8 @@ pub(crate) struct Sending {
     /// `None` while a piece is being read, and after the last.
     snapshot: Option<Snapshot>,
     ended: bool,
-    is_hurried: bool,
+    /// How many pieces were taken in each of the last ticks.
+    taken: [usize; 4],
     /// Each with how many had been sent before it last was.
     window: VecDeque<(Piece, u64)>,
     next_number: u64,
@@ -45,7 +46,7 @@ impl Sending {
             is_current: false,
             snapshot: Some(snapshot),
             ended: false,
-            is_hurried: false,
+            taken: [0; 4],
             window: VecDeque::new(),
             next_number: 0,
             sent: 0,
@@ -59,6 +60,7 @@ impl Sending {
         let snapshot = self.snapshot.as_mut().expect("nothing has been read");
         let (from, index) = has.unwrap_or((Bytes::new(), u64::MAX));
         snapshot.skip_to(from.to_vec());
+        snapshot.set_packing(true);
         let origin =
             Origin { position: snapshot.position(), digest: snapshot.digest(), members: snapshot.members() };
         (self.index, self.is_current) = (self.index.min(index), true);
@@ -66,7 +68,7 @@ impl Sending {
     }
 
     pub fn wants_piece(&self) -> bool {
-        let most = if self.is_hurried { HURRIED_WINDOW_PIECES } else { WINDOW_PIECES };
+        let most = self.taken.iter().sum::<usize>().clamp(LEAST_WINDOW_PIECES, MOST_WINDOW_PIECES);
         self.snapshot.is_some() && self.window.len() < most
     }
 
@@ -90,8 +92,8 @@ impl Sending {
     }
 
     /// Takes back what was lent, and returns the piece that was read.
-    pub fn add(&mut self, Reading { snapshot, rows, is_hurried, .. }: Reading) -> Piece {
-        (self.ended, self.is_hurried) = (rows.is_none(), is_hurried);
+    pub fn add(&mut self, Reading { snapshot, rows, .. }: Reading) -> Piece {
+        self.ended = rows.is_none();
         let end = || Content::End {
             position: snapshot.position(),
             members: snapshot.members(),
@@ -115,6 +117,7 @@ impl Sending {
         let length = self.window.len();
         self.window.retain(|(piece, _)| piece.number >= before);
         if self.window.len() < length {
+            self.taken[0] += length - self.window.len();
             (self.idle_ticks, self.has_asked) = (0, false);
             return None;
         }
@@ -149,7 +152,8 @@ impl Sending {
 
     /// Returns whether to go on. A receiver says nothing while it syncs the whole checkpoint.
     pub fn tick(&mut self, is_heard: bool) -> bool {
-        self.idle_ticks += 1;
+        self.taken.rotate_right(1);
+        (self.taken[0], self.idle_ticks) = (0, self.idle_ticks + 1);
         self.idle_ticks < PIECE_TICKS && (is_heard || self.ended)
     }
 }
@@ -170,9 +174,11 @@ impl Reading {
         if self.is_hurried {
             self.snapshot.read_ahead(self.piece_bytes)?;
         }
-        self.rows = match self.snapshot.next_chunk(self.piece_bytes)?.map(Bytes::from) {
-            Some(rows) if self.is_current => Some(Content::Part { rows, share: self.snapshot.share()? }),
-            rows => rows.map(Content::Rows),
+        self.rows = match self.snapshot.next_chunk(self.piece_bytes)? {
+            Some(rows) if self.is_current => {
+                Some(Content::Part { packed: rows.into(), share: self.snapshot.share()? })
+            }
+            rows => rows.map(|rows| Content::Rows(rows.into())),
         };
         Ok(())
     }

@@ -12,16 +12,20 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk, Error, Options, Progress, Restoring, Result, Share, Store, Tail,
+    Disk, Error, Options, Progress, Restoring, Result, Share, Store, Tail, Throttle,
     pace::{PIECE_BYTES, Turns},
     sum::xxh3_64_with_seed,
+    unpack,
 };
 
 const MAGIC: &[u8] = b"vatkeep backup\n";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+/// It has no packed rows. A store that the program of 0.7 may still open gives backups that it can read.
+const PLAIN_VERSION: u32 = 1;
 /// A backup has no indexes, so a restored log counts on from this.
 const ROWS_INDEX: u64 = 1;
 /// A restore reads and checks this many parts while another thread stores them.
@@ -32,6 +36,28 @@ enum Part {
     Rows(Bytes),
     Record(Bytes),
     End,
+    PackedRows(Bytes),
+}
+
+/// What paces a store's backups.
+pub(crate) struct Backups {
+    opened: Instant,
+    /// Each that is under way has a clone.
+    throttle: Arc<Mutex<Throttle>>,
+}
+
+impl Default for Backups {
+    fn default() -> Self {
+        Self { opened: Instant::now(), throttle: Arc::default() }
+    }
+}
+
+impl Backups {
+    pub fn note_sync(&self, began: Instant) {
+        let (now, is_working) = (Instant::now(), Arc::strong_count(&self.throttle) > 1);
+        let [took_us, now_us] = [began, self.opened].map(|since| (now - since).as_micros() as u64);
+        self.throttle.lock().note(took_us, now_us, is_working);
+    }
 }
 
 impl Store {
@@ -49,9 +75,11 @@ impl Store {
         // Entries hold their segments, and a backup can take hours. There are only a few epochs of them.
         let mut tail = Tail(entries).collect::<Result<Vec<_>>>()?;
         tail.extend(self.lineage()?.erasure());
-        to.write_all(&[MAGIC, &VERSION.to_le_bytes()].concat())?;
+        let version = if self.is_closed_to_0_7() { VERSION } else { PLAIN_VERSION };
+        to.write_all(&[MAGIC, &version.to_le_bytes()].concat())?;
         let (mut sum, mut size) = (0, MAGIC.len() as u64 + 4);
         let (mut turns, mut body) = (Turns::new(self.last().index, Instant::now()), Vec::new());
+        let (throttle, mut piece_began) = (self.backups().throttle.clone(), Instant::now());
         let mut write = |part: Part| {
             body.clear();
             vatkeep_wire::record::append(&mut body, &part);
@@ -60,17 +88,22 @@ impl Store {
             [&(body.len() as u32).to_le_bytes()[..], &sum.to_le_bytes(), &body]
                 .into_iter()
                 .try_for_each(|bytes| to.write_all(bytes))?;
-            if !turns.is_log_idle() {
+            turns.note(self.last().index, Instant::now());
+            let throttle = Some(*throttle.lock()).filter(|it| !turns.is_log_idle() && !it.is_open());
+            if let Some(throttle) = throttle {
                 to.flush()?;
+                thread::sleep(throttle.delay_after(piece_began.elapsed()));
             }
-            std::thread::sleep(turns.delay(self.last().index, Instant::now()));
-            io::Result::Ok(turns.is_log_idle())
+            piece_began = Instant::now();
+            io::Result::Ok(throttle.is_none())
         };
-        let began = Instant::now();
+        let (began, part): (_, fn(Bytes) -> Part) =
+            (Instant::now(), if version == VERSION { Part::PackedRows } else { Part::Rows });
+        snapshot.set_packing(version == VERSION);
         while let Some(chunk) = snapshot.next_chunk(PIECE_BYTES)? {
             show(Progress::since(Share::default(), snapshot.share()?, began.elapsed().as_micros() as u64));
-            let is_log_idle = write(Part::Rows(chunk.into()))?;
-            if is_log_idle {
+            let may_hurry = write(part(chunk.into()))?;
+            if may_hurry {
                 snapshot.read_ahead(PIECE_BYTES)?;
             }
         }
@@ -102,7 +135,7 @@ impl Store {
             return Err(Error::BadBackup("it does not start like one"));
         }
         match u32::from_le_bytes(read_array(&mut from)?) {
-            VERSION => {}
+            VERSION | PLAIN_VERSION => {}
             _ => return Err(Error::BadBackup("it is of a later format than this version reads")),
         }
         let (mut restoring, mut sum) = (Restoring::begin(disk, options, ROWS_INDEX)?, 0);
@@ -111,6 +144,7 @@ impl Store {
             loop {
                 match parts.recv().expect("parts come until the last or an error")? {
                     Part::Rows(chunk) => restoring.add_rows(&chunk, &[], ROWS_INDEX)?,
+                    Part::PackedRows(_) => unreachable!("they are unpacked as they are read"),
                     Part::Record(record) => restoring.add_record(record)?,
                     Part::End => return restoring.finish(),
                 }
@@ -134,7 +168,11 @@ fn read_part(from: &mut impl Read, sum: &mut u64) -> Result<Part> {
         return Err(Error::BadBackup("it ends too soon"));
     }
     *sum = xxh3_64_with_seed(&body, *sum);
-    postcard::from_bytes(&body).ok().filter(|_| *sum == stated).ok_or(Error::BadBackup("it fails a checksum"))
+    let part = postcard::from_bytes(&body).ok().filter(|_| *sum == stated).and_then(|part| match part {
+        Part::PackedRows(packed) => Some(Part::Rows(unpack(&packed)?.into())),
+        part => Some(part),
+    });
+    part.ok_or(Error::BadBackup("it fails a checksum"))
 }
 
 fn read_array<const N: usize>(from: &mut impl Read) -> Result<[u8; N]> {

@@ -18,12 +18,14 @@ mod keys;
 mod log;
 mod net;
 mod pace;
+mod packing;
 mod reach;
 mod reserve;
 mod runtime;
 mod share;
 mod store;
 mod sum;
+mod throttle;
 mod tree;
 mod twin;
 mod upkeep;
@@ -37,9 +39,11 @@ pub use age::Age;
 pub use disk::{Disk, File, Identity, PacedFile, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
 pub use pace::Turns;
+pub use packing::unpack;
 pub use runtime::{Append, DueSync, Event, Events, Solo, Tenure, spawn};
 pub use share::{Progress, Share};
 pub use store::{Lineage, Restoring, Snapshot, Stats, Store, set_archived, stamp};
+pub use throttle::Throttle;
 pub use tree::{Miss, Reader, SharedView};
 
 /// The version of a store's files. Every earlier one is read too.

@@ -162,7 +162,7 @@ impl Pace {
     }
 }
 
-/// Paces a job that has no deadline, such as a backup. While the log is in use, it has the disk a third of the time.
+/// Paces a job that has no deadline, such as an archive's rows. While the log is in use, it has the disk a third of the time.
 /// At full speed it would use up a disk's quota of bytes or requests, and every sync would wait for more.
 pub struct Turns {
     last_index: u64,
@@ -183,11 +183,17 @@ impl Turns {
     /// How long to wait after a piece, given the log's last index.
     pub fn delay(&mut self, last_index: u64, now: Instant) -> Duration {
         let piece = now.saturating_duration_since(self.began);
-        let is_in_use = std::mem::replace(&mut self.last_index, last_index) != last_index;
-        let delay = if is_in_use { (2 * piece).min(MOST_TURN_DELAY) } else { Duration::ZERO };
+        let delay =
+            if self.note(last_index, now) { (2 * piece).min(MOST_TURN_DELAY) } else { Duration::ZERO };
         self.began = now + delay;
-        self.used_at = is_in_use.then_some(now).or(self.used_at);
         delay
+    }
+
+    /// For a job that is paced otherwise. Returns whether the log has grown since the last piece.
+    pub(crate) fn note(&mut self, last_index: u64, now: Instant) -> bool {
+        let is_in_use = std::mem::replace(&mut self.last_index, last_index) != last_index;
+        (self.began, self.used_at) = (now, is_in_use.then_some(now).or(self.used_at));
+        is_in_use
     }
 }
 

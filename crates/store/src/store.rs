@@ -29,6 +29,7 @@ pub use stats::Stats;
 use self::{checkpoints::Rows, stats::Counters};
 use crate::{
     Disk, Entry, Error, FORMAT_VERSION, File, Identity, Kind, Options, Position, Reader, Result, Tail,
+    backup::Backups,
     log::{Entries, Log},
     net::Net,
     reach::Reach,
@@ -71,6 +72,7 @@ struct Shared {
     space_low: AtomicBool,
     failure: OnceLock<Error>,
     counters: Counters,
+    backups: Backups,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,6 +144,7 @@ impl Store {
             reserve: Reserve::open(&*disk, &options)?,
             space_low: false.into(),
             failure: OnceLock::new(),
+            backups: Backups::default(),
         }));
         store.measure_room()?;
         Ok(store)
@@ -226,8 +229,10 @@ impl Store {
     pub fn sync_as(&self, is_only_copy: bool) -> Result<u64> {
         self.guard(|| {
             self.keeps_out_0_7()?;
+            let began = std::time::Instant::now();
             let (bytes, has_content) = self.0.log.sync(is_only_copy)?;
             if bytes > 0 {
+                self.0.backups.note_sync(began);
                 self.0.counters.syncs.fetch_add(1, Relaxed);
                 self.0.counters.log_bytes.fetch_add(bytes, Relaxed);
                 if has_content && self.is_copied() && self.ballot().is_empty() {
@@ -246,7 +251,11 @@ impl Store {
         if self.0.is_outdated.swap(false, Relaxed) || is_raised {
             self.change_state(|_| {})?;
         }
-        Ok(self.0.pages.format.load(Relaxed) >= FORMAT_VERSION)
+        Ok(self.is_closed_to_0_7())
+    }
+
+    pub(crate) fn is_closed_to_0_7(&self) -> bool {
+        self.0.pages.format.load(Relaxed) >= FORMAT_VERSION
     }
 
     /// Entries up to `index` will never be replaced, so a checkpoint may cover them.
@@ -257,6 +266,10 @@ impl Store {
     /// Call it before the files are opened again. The next store reuses pages that this one may still be reading.
     pub fn close(&self, why: Error) {
         self.0.failure.get_or_init(|| why);
+    }
+
+    pub(crate) fn backups(&self) -> &Backups {
+        &self.0.backups
     }
 
     pub(crate) fn has_failed(&self) -> bool {

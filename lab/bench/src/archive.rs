@@ -182,7 +182,7 @@ impl Run<'_> {
         };
         speed("backup", mb / backup_s);
         if self.rig.network.copies() > 1 {
-            speed("refill", mb / self.rig.refill_a_follower(HUB).await?);
+            speed("refill", mb / self.rig.refill_a_follower(HUB).await?.0);
         }
         speed("send_rows", mb / self.restart(Some("rows")).await?);
         self.restart(None).await?;

@@ -242,8 +242,8 @@ impl Rig {
         Ok(file.metadata()?.len())
     }
 
-    /// Takes away a follower's store, and returns the seconds until it is sound again.
-    pub async fn refill_a_follower(&self, kernel: usize) -> Result<f64> {
+    /// Takes away a follower's store, and returns the seconds until it is sound again, and the MiB of its new rows.
+    pub async fn refill_a_follower(&self, kernel: usize) -> Result<(f64, f64)> {
         let leader = self.network.ready(kernel).await?;
         let follower = self.slots(kernel).find(|&slot| slot != leader).context("there is one copy")?;
         let admin = self.admin(kernel).await?;
@@ -260,7 +260,8 @@ impl Rig {
         let start = Instant::now();
         self.network.start(follower)?;
         until("the follower is refilled", async || Ok(sound().await? == all)).await?;
-        Ok(s_since(start))
+        let rows_bytes = self.network.store_dir(follower).join("rows").metadata()?.len();
+        Ok((s_since(start), rows_bytes as f64 / crate::report::MIB))
     }
 
     /// How many elections these kernels have held since each had its first leader.

@@ -65,6 +65,10 @@ impl Running {
         !self.leads() && is_fresh && (self.watch.pulse.is_promised || self.node.raft.leader_id == INVALID_ID)
     }
 
+    pub(super) fn leader_silence_ticks(&self, context: &Context) -> u64 {
+        (context.beat - self.watch.heard_at_beat) / BEATS_PER_TICK
+    }
+
     pub(super) fn has_busy_leader(&self) -> bool {
         self.watch.pulse.is_promised
     }

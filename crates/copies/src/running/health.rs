@@ -54,6 +54,10 @@ impl Health {
         (self.has_hung, self.outpaced_beats) = (false, 0);
     }
 
+    pub fn is_watching_kernel(&self) -> bool {
+        self.stuck_beats > 0
+    }
+
     pub fn fade(&mut self, tick: u64) {
         self.disk_patience.fade(tick);
         self.kernel_patience.fade(tick);
@@ -129,7 +133,7 @@ impl Running {
             let (_, waited_beats) = std::mem::replace(&mut health.job, (job, 0));
             health.job_patience.learn(waited_beats.min(2 * LEAST_HUNG_JOB_BEATS));
         }
-        for (watched, work) in health.in_hand.iter_mut().zip(context.in_hand) {
+        for (watched, work) in health.in_hand.iter_mut().zip(context.in_hand.into_iter().flatten()) {
             *watched = (work, if work.is_some() && work == watched.0 { watched.1 + beats } else { 0 });
         }
         let before = std::mem::replace(&mut health.stuck_beats, health.in_hand[0].1.max(health.in_hand[1].1));

@@ -6,6 +6,7 @@ use raft::{
     ProgressState, SnapshotStatus,
     eraftpb::{ConfChange, ConfChangeType},
 };
+use vatkeep_store::Throttle;
 
 use super::{LEASE_TICKS, Running, WINDOW_MESSAGES};
 use crate::{
@@ -58,12 +59,14 @@ impl Running {
             }
             record
         }));
+        self.timed.get_or_insert((first, context.now_us));
         (first..=self.node.raft.raft_log.last_index())
             .map(|index| tickets.issue(index, false))
             .reduce(u64::max)
     }
 
     pub fn barrier(&mut self, context: &Context, tenure: u64) -> Option<u64> {
+        self.idling.stirred_at_tick = context.tick;
         // Raft ignores a request for a round until it has committed in its own term.
         if !self.is_in(tenure) || !self.node.raft.commit_to_current_term() {
             return self.append(context, tenure, [Vec::new()]);
@@ -153,6 +156,7 @@ impl Running {
         if !leads {
             self.sending.clear();
             self.flows.clear();
+            (self.throttle, self.timed) = Default::default();
         }
         // Both followers learn from this how long a leader that they gave up had really stalled.
         if was_serving && !leads {
@@ -309,8 +313,12 @@ impl Running {
             && store.digest_at(index).is_none_or(|digest| digest == oldest.digest)
     }
 
-    /// Whether records are being committed, which the sending of a checkpoint would slow.
-    pub fn is_committing(&self, context: &Context) -> bool {
+    /// For a piece of a checkpoint. `None` unless records are being committed, which that could slow.
+    pub fn throttle(&self, context: &Context) -> Option<Throttle> {
+        self.is_committing(context).then_some(self.throttle)
+    }
+
+    fn is_committing(&self, context: &Context) -> bool {
         let is_helping = |&copy: &u64| copy != context.config.this && self.keeps_up(context, copy);
         let members = &self.history.current;
         self.has_steady_traffic()

@@ -102,3 +102,59 @@ fn rounds_overlap_only_if_a_round_trip_is_long_beside_a_sync() {
         assert_eq!(world.told_written > before, overlaps);
     }
 }
+
+fn idle_world(seed: u64) -> World {
+    let mut world = World::with_seed(seed);
+    world.reading = false;
+    world.run_ms(3000 + 22 * seed);
+    world
+}
+
+#[test]
+fn idle_copies_wake_and_speak_a_few_times_a_second() {
+    let mut world = idle_world(0);
+    let before = (world.wakings, world.messages_sent);
+    world.run_ms(10_000);
+    let (wakings, messages) = (world.wakings - before.0, world.messages_sent - before.1);
+    assert!(wakings <= 10 * 5 && messages <= 10 * 25, "{wakings} wakings, {messages} messages");
+    assert_eq!(world.notes, [""; 0]);
+}
+
+#[test]
+fn an_idle_leader_that_is_dead_cut_off_or_deaf_is_replaced_as_soon_as_ever() {
+    for seed in 0..36 {
+        let mut world = idle_world(seed);
+        let (old, followers) = (world.leader(), world.followers());
+        match seed % 3 {
+            0 => world.power_off(old),
+            1 => world.isolate(old),
+            _ => world.cuts.extend(followers.map(|copy| (copy, old))),
+        }
+        let ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
+        assert!(ms <= 630, "seed {seed}: {ms} ms");
+    }
+}
+
+#[test]
+fn an_idle_leader_whose_kernel_sticks_hands_over() {
+    let mut world = idle_world(0);
+    let old = world.leader();
+    world.machine(old).kernel_hangs = true;
+    let ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
+    assert!(ms <= 3600, "{ms} ms");
+}
+
+#[test]
+fn idle_copies_that_are_all_paused_keep_their_leader() {
+    for seed in 0..25 {
+        let mut world = idle_world(seed);
+        (1..=3).for_each(|copy| world.machine(copy).paused = true);
+        world.run_ms(3000);
+        world.followers().into_iter().for_each(|copy| world.machine(copy).paused = false);
+        world.run_ms(50);
+        let leader = world.leader();
+        world.machine(leader).paused = false;
+        world.run_ms(2000);
+        assert_eq!(world.notes, [""; 0], "seed {seed}");
+    }
+}

@@ -38,7 +38,7 @@ pub struct World {
     pub is_repetitive: bool,
     /// Added to each record.
     pub padding_bytes: usize,
-    /// From the first record on, or never.
+    /// From the first record on, or never. Padding then does not compress.
     pub has_passing_rows: bool,
     /// Times that a copy's clock has been due.
     pub wakings: u64,
@@ -104,7 +104,7 @@ pub struct Machine {
     link_free_at_us: u64,
     kernel_steps: u64,
     inbox: Vec<Bytes>,
-    jobs: [Option<(u64, Job)>; 2],
+    jobs: [Option<(u64, Job)>; 3],
     kernel: Option<Kernel>,
 }
 
@@ -163,15 +163,14 @@ fn passing_keys(number: usize) -> [Vec<u8>; 2] {
 
 fn padded(number: usize, id: u64, padding_bytes: usize, has_passing_rows: bool) -> Vec<u8> {
     let mut record = record::Writer::with_capacity(64);
+    let mut value = id.to_le_bytes().repeat(4 + padding_bytes / 8);
     if has_passing_rows {
+        Rng::with_seed(id).fill(&mut value[8..]);
         passing_keys(number).iter().for_each(|key| record.push(Change::Create { key, value: &[] }));
         let old = number.checked_sub(PASSING_RECORDS).into_iter().flat_map(passing_keys);
         old.for_each(|key| record.push(Change::Delete { key: &key }));
     }
-    record.push(Change::Create {
-        key: &(number as u64).to_be_bytes(),
-        value: &id.to_le_bytes().repeat(4 + padding_bytes / 8),
-    });
+    record.push(Change::Create { key: &(number as u64).to_be_bytes(), value: &value });
     record.finish(number % 16 == 15)
 }
 
@@ -260,7 +259,7 @@ impl World {
             link_free_at_us: 0,
             kernel_steps: 0,
             inbox: Vec::new(),
-            jobs: [None, None],
+            jobs: [None, None, None],
             kernel: None,
         })
     }
@@ -299,7 +298,8 @@ impl World {
 
     pub fn kill(&mut self, copy: u64) {
         let machine = self.machine(copy);
-        (machine.core, machine.kernel, machine.jobs, machine.paused) = (None, None, [None, None], false);
+        (machine.core, machine.kernel, machine.jobs, machine.paused) =
+            (None, None, [None, None, None], false);
         machine.disk.crash();
     }
 
@@ -501,7 +501,7 @@ impl World {
             machine.held_until_us = self.now_us + machine.ballot_us;
             return;
         }
-        for (lane, slot) in [Lane::Sync, Lane::Maintain].into_iter().zip(&mut machine.jobs) {
+        for (lane, slot) in [Lane::Sync, Lane::Maintain, Lane::Read].into_iter().zip(&mut machine.jobs) {
             let hangs = machine.disk_hangs || (machine.checkpoints_hang && lane == Lane::Maintain);
             if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us && !hangs) {
                 core.finish(job.run());
@@ -510,7 +510,7 @@ impl World {
                 *slot =
                     core.take_job(lane).map(|job| (self.now_us + self.rng.u64(..=2 * machine.sync_us), job));
                 self.slowed_pieces +=
-                    u64::from(slot.as_ref().is_some_and(|(_, job)| job.competes_with_traffic()));
+                    u64::from(slot.as_ref().is_some_and(|(_, job)| job.throttle().is_some()));
             }
         }
         let mut burst = 0;

@@ -14,6 +14,7 @@ use crate::{
     keys::compare,
     log::Entries,
     pace::PIECE_BYTES,
+    packing::pack,
     spawn,
     tree::{Draft, Tree, Version, View},
 };
@@ -27,6 +28,7 @@ pub struct Snapshot {
     store: Store,
     version: Arc<Version>,
     next_key: Option<Vec<u8>>,
+    is_packing: bool,
     /// The ranges from `next_key` on that other threads are reading, by where they end.
     ahead: VecDeque<(Vec<u8>, mpsc::Receiver<Result<Chunk>>)>,
 }
@@ -44,6 +46,11 @@ impl Snapshot {
     /// The last [`Kind::Members`] entry that it covers, or nothing.
     pub fn members(&self) -> Bytes {
         self.version.header.members.clone()
+    }
+
+    /// Whether its chunks must be [unpacked](crate::unpack). Set it before any is read.
+    pub fn set_packing(&mut self, is_packing: bool) {
+        self.is_packing = is_packing;
     }
 
     pub fn skip_to(&mut self, key: Vec<u8>) {
@@ -67,7 +74,7 @@ impl Snapshot {
         let Some(from) = self.next_key.take() else { return Ok(None) };
         let read = match self.ahead.front() {
             Some((_, chunks)) => chunks.recv().expect("its thread reads to the end of the range"),
-            None => read_chunk(&mut View::bulk(self.version.clone()), &from, None, bytes),
+            None => read_chunk(&mut View::bulk(self.version.clone()), &from, None, bytes, self.is_packing),
         };
         // What looks like damage may be the next store's doing.
         let (chunk, next_key) = self.store.guard(|| Ok(())).and(read)?;
@@ -86,10 +93,11 @@ impl Snapshot {
             let ((sender, chunks), version) =
                 (mpsc::sync_channel(BYTES_AHEAD / bytes.max(PIECE_BYTES)), self.version.clone());
             self.ahead.push_back((end.clone(), chunks));
+            let is_packing = self.is_packing;
             spawn("rows", move || {
                 let mut view = View::bulk(version);
                 while from < end {
-                    let read = read_chunk(&mut view, &from, Some(&end), bytes);
+                    let read = read_chunk(&mut view, &from, Some(&end), bytes, is_packing);
                     from.clone_from(read.as_ref().ok().and_then(|(_, next)| next.as_ref()).unwrap_or(&end));
                     if sender.send(read).is_err() {
                         return;
@@ -108,7 +116,13 @@ impl Snapshot {
 /// A record of rows, and where the next starts.
 type Chunk = (Vec<u8>, Option<Vec<u8>>);
 
-fn read_chunk(view: &mut View, from: &[u8], end: Option<&[u8]>, bytes: usize) -> Result<Chunk> {
+fn read_chunk(
+    view: &mut View,
+    from: &[u8],
+    end: Option<&[u8]>,
+    bytes: usize,
+    is_packing: bool,
+) -> Result<Chunk> {
     let (mut chunk, mut next_key) = (record::Writer::with_capacity(bytes + bytes / 8), None);
     view.scan(from, true, &mut |key, value| {
         if end.is_some_and(|end| compare(key, end).is_ge()) {
@@ -118,7 +132,8 @@ fn read_chunk(view: &mut View, from: &[u8], end: Option<&[u8]>, bytes: usize) ->
         next_key = (chunk.size_bytes() >= bytes).then(|| [key, &[0]].concat());
         next_key.is_none()
     })?;
-    Ok((chunk.finish(false), next_key.or(end.map(Into::into))))
+    let chunk = chunk.finish(false);
+    Ok((if is_packing { pack(&chunk) } else { chunk }, next_key.or(end.map(Into::into))))
 }
 
 /// The record as it must be applied to rows that may already have later changes: it takes no key to be absent.
@@ -150,6 +165,7 @@ impl Store {
             store: self.clone(),
             version: self.0.latest.lock().clone(),
             next_key: Some(Vec::new()),
+            is_packing: false,
             ahead: VecDeque::new(),
         }
     }
@@ -158,7 +174,13 @@ impl Store {
     pub(crate) fn snapshot_and_log(&self) -> (Snapshot, Entries) {
         let (version, entries) = self.version_and_log(self.confirmed());
         (
-            Snapshot { store: self.clone(), version, next_key: Some(Vec::new()), ahead: VecDeque::new() },
+            Snapshot {
+                store: self.clone(),
+                version,
+                next_key: Some(Vec::new()),
+                is_packing: false,
+                ahead: VecDeque::new(),
+            },
             entries,
         )
     }

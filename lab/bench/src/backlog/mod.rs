@@ -124,7 +124,7 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     bystanders.gap().await;
     if rig.network.copies() > 1 {
         let start = Instant::now();
-        report.figure("refill_s", rig.refill_a_follower(0).await?);
+        report.figure("refill_s", rig.refill_a_follower(0).await?.0);
         bystanders.watched("refill", start);
     }
     report.count("bytes_sent_during_cut", backlog.wire_bytes() - bytes_at_cut);

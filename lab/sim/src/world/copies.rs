@@ -67,6 +67,7 @@ impl World {
         let absent_ticks = self.setup.absent_ticks.unwrap_or(shipped.absent_ticks);
         let config = Config { may_found, tick_us: TICK_US, absent_ticks, message_bytes: 2048, ..shipped };
         let disk = Arc::new(self.machines[machine].disk.clone());
+        (self.machines[machine].tick_at_us, self.machines[machine].jobs_end_at_us) = (0, 0);
         let core = Core::new(disk, options, config, self.rng.u64(..), self.now_us);
         self.machines[machine].process = Some(Process::Copy(Box::new(core)));
         self.plan(machine, 0, Chore::Copy(CopyChore::Tick));
@@ -127,16 +128,17 @@ impl World {
         let (passes, sender) = (self.net.passes(from, machine), self.copy_number(from));
         let leader = self.machines[machine].leader.as_ref();
         let is_host_failing = leader.is_some_and(|leader| leader.engine.kernel().is_host_failing());
+        let is_tick_due = now_us >= self.machines[machine].tick_at_us;
         let Some(core) = self.core(machine).filter(|_| passes) else { return };
         core.set_time(now_us);
         match chore {
+            CopyChore::Tick if !is_tick_due => return,
             CopyChore::Tick => {
                 if is_host_failing {
                     core.step_aside();
                 }
                 core.tick(now_us);
-                let delay_us = core.wake_at() - now_us;
-                self.plan(machine, delay_us, Chore::Copy(CopyChore::Tick));
+                self.machines[machine].tick_at_us = u64::MAX;
             }
             CopyChore::Listen => {}
             CopyChore::Receive { bytes, .. } => core.receive(&bytes),
@@ -153,13 +155,27 @@ impl World {
         while let Some(output) = self.core(machine).and_then(Core::next_output) {
             self.take_copy_output(machine, output);
         }
-        for (lane, most_us) in
-            [(Lane::Sync, self.setup.sync_us / 2), (Lane::Maintain, self.setup.checkpoint_us)]
-        {
+        for (lane, most_us) in [
+            (Lane::Sync, self.setup.sync_us / 2),
+            (Lane::Maintain, self.setup.checkpoint_us),
+            (Lane::Read, self.setup.checkpoint_us),
+        ] {
             if let Some(job) = self.core(machine).and_then(|core| core.take_job(lane)) {
-                let delay_us = self.rng.u64(..=most_us);
+                let mut delay_us = self.rng.u64(..=most_us);
+                // The two background lanes share one disk.
+                if lane != Lane::Sync {
+                    let end_us = &mut self.machines[machine].jobs_end_at_us;
+                    *end_us = now_us.max(*end_us) + delay_us;
+                    delay_us = *end_us - now_us;
+                }
                 self.plan(machine, delay_us, Chore::Copy(CopyChore::Run(job)));
             }
+        }
+        // Any step may bring that forward.
+        let wake_at_us = self.core(machine).map_or(u64::MAX, |core| core.wake_at().max(now_us));
+        if wake_at_us < self.machines[machine].tick_at_us {
+            self.machines[machine].tick_at_us = wake_at_us;
+            self.plan(machine, wake_at_us - now_us, Chore::Copy(CopyChore::Tick));
         }
     }
 

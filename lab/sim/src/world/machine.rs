@@ -58,6 +58,9 @@ pub struct Machine {
     pub leader: Option<Box<Leader>>,
     /// Chores that fell due while it was paused.
     pub put_off: Vec<Chore>,
+    /// When its copy is next to be ticked, and when its disk will have done the background jobs that it has.
+    pub tick_at_us: u64,
+    pub jobs_end_at_us: u64,
     generation: u64,
 }
 
@@ -77,6 +80,8 @@ impl Machine {
             powered_us: 0,
             process: None,
             leader: None,
+            tick_at_us: 0,
+            jobs_end_at_us: 0,
             put_off: vec![],
             generation: 0,
         }
