@@ -153,7 +153,6 @@ pub struct Job {
     mark: u64,
     may_confirm_alone: bool,
     reading: Option<Read>,
-    throttle: Option<Throttle>,
 }
 
 /// For another copy.
@@ -171,13 +170,13 @@ pub struct Done {
 impl Job {
     /// If it reads a piece of a checkpoint beside records that someone awaits. Its lane should then rest as this says.
     pub fn throttle(&self) -> Option<Throttle> {
-        self.throttle.filter(|_| matches!(self.reading, Some(Read::Piece(_))))
+        if let Some(Read::Piece(reading)) = &self.reading { reading.throttle } else { None }
     }
 
     /// Lets it use other threads, unless that would take from traffic.
     pub(crate) fn hurried(mut self) -> Self {
         if let Some(Read::Piece(reading)) = &mut self.reading {
-            reading.is_hurried = self.throttle.is_none_or(|it| it.is_open());
+            reading.is_hurried = reading.throttle.is_none_or(|it| it.is_open());
         }
         self
     }
@@ -479,7 +478,6 @@ impl Core {
         let running = self.running.as_ref().filter(|_| self.has_job(lane))?;
         let (store, mark, mut reading) = (running.store().clone(), running.sync_mark(), None);
         let may_confirm_alone = running.may_confirm_alone(&self.context);
-        let throttle = (lane == Lane::Read).then(|| running.throttle(&self.context)).flatten();
         if lane == Lane::Maintain {
             self.context.maintaining_since_us = Some(self.context.now_us);
         } else if lane == Lane::Read {
@@ -496,7 +494,6 @@ impl Core {
             mark,
             may_confirm_alone,
             reading,
-            throttle,
         })
     }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use vatkeep_store::{Result, Snapshot};
+use vatkeep_store::{Result, Snapshot, Throttle};
 
 use crate::message::{Body, Content, Origin, Piece, Question, TransferId};
 
@@ -78,7 +78,7 @@ impl Sending {
         (self.window.is_empty() && self.idle_ticks >= ASK_TICKS, self.next_number)
     }
 
-    pub fn lend(&mut self, copy: u64, piece_bytes: usize) -> Option<Reading> {
+    pub fn lend(&mut self, copy: u64, piece_bytes: usize, throttle: Option<Throttle>) -> Option<Reading> {
         let snapshot = self.snapshot.take()?;
         Some(Reading {
             copy,
@@ -87,6 +87,7 @@ impl Sending {
             piece_bytes,
             is_current: self.is_current,
             rows: None,
+            throttle,
             is_hurried: false,
         })
     }
@@ -164,6 +165,7 @@ pub(crate) struct Reading {
     pub id: TransferId,
     snapshot: Snapshot,
     piece_bytes: usize,
+    pub throttle: Option<Throttle>,
     pub is_hurried: bool,
     is_current: bool,
     rows: Option<Content>,

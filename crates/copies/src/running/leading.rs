@@ -314,7 +314,7 @@ impl Running {
     }
 
     /// For a piece of a checkpoint. `None` unless records are being committed, which that could slow.
-    pub fn throttle(&self, context: &Context) -> Option<Throttle> {
+    fn throttle(&self, context: &Context) -> Option<Throttle> {
         self.is_committing(context).then_some(self.throttle)
     }
 
@@ -330,9 +330,10 @@ impl Running {
     }
 
     pub fn next_reading(&mut self, context: &Context) -> Option<Reading> {
+        let throttle = self.throttle(context);
         let wanting = self.sending.iter_mut().filter(|(_, sending)| sending.wants_piece());
         let (&copy, sending) = wanting.max_by_key(|(_, sending)| sending.priority())?;
-        sending.lend(copy, context.config.message_bytes)
+        sending.lend(copy, context.config.message_bytes, throttle)
     }
 
     pub fn send_piece(&mut self, context: &mut Context, reading: Reading) {
