@@ -173,18 +173,13 @@ impl Run<'_> {
         self.rig.quiet(0..3).await?;
         let start = Instant::now();
         let bytes = self.rig.back_up(HUB, &file).await?;
-        let backup_s = s_since(start);
-        let (mb, disk_mb_per_s) = (bytes as f64 / 1e6, self.disk_mb_per_s(bytes)?);
-        report.figure("backup_mb", mb);
-        report.figure("disk_mb_per_s", disk_mb_per_s);
-        let mut speed = |what: &str, mb_per_s| {
-            report.at_least(&format!("{what}_mb_per_s"), mb_per_s, (disk_mb_per_s / 2.0).round())
-        };
-        speed("backup", mb / backup_s);
+        // Each job, its seconds, and its bytes unless it moves just the rows. Only a restored store shows their size.
+        let mut jobs = vec![("backup", s_since(start), None)];
+        report.figure("backup_mb", bytes as f64 / 1e6);
         if self.rig.network.copies() > 1 {
-            speed("refill", mb / self.rig.refill_a_follower(HUB).await?.0);
+            jobs.push(("refill", self.rig.refill_a_follower(HUB).await?.0, None));
         }
-        speed("send_rows", mb / self.restart(Some("rows")).await?);
+        jobs.push(("send_rows", self.restart(Some("rows")).await?, None));
         self.restart(None).await?;
         for (what, name) in [("restore_archive", "log"), ("restore_fresh_archive", "rows")] {
             let archive = block_in_place(|| self.settings(name).open(&self.dir(), self.rig.network.id(HUB)))?;
@@ -193,14 +188,18 @@ impl Run<'_> {
             let last = stretches.iter().rfind(|it| it.bytes.is_some()).context("the archive has no rows")?;
             let point = block_in_place(|| archive.find(last.until, None))?;
             let fill = |disk, options| archive.restore(&point, disk, options, &drop);
-            speed(
-                what,
-                point.bytes() as f64
-                    / 1e6
-                    / self.restore(|dir| vatkeep_node::restore_with(dir, fill)).await?,
-            );
+            let (seconds, _) = self.restore(|dir| vatkeep_node::restore_with(dir, fill)).await?;
+            jobs.push((what, seconds, Some(point.bytes())));
         }
-        speed("restore_file", mb / self.restore(|dir| vatkeep_node::restore(dir, &file)).await?);
+        let (seconds, rows_bytes) = self.restore(|dir| vatkeep_node::restore(dir, &file)).await?;
+        jobs.push(("restore_file", seconds, None));
+        let disk_mb_per_s = self.disk_mb_per_s(rows_bytes)?;
+        report.figure("rows_mb", rows_bytes as f64 / 1e6);
+        report.figure("disk_mb_per_s", disk_mb_per_s);
+        for (what, seconds, bytes) in jobs {
+            let mb_per_s = bytes.unwrap_or(rows_bytes) as f64 / 1e6 / seconds;
+            report.at_least(&format!("{what}_mb_per_s"), mb_per_s, (disk_mb_per_s / 2.0).round());
+        }
         Ok(())
     }
 
@@ -214,8 +213,8 @@ impl Run<'_> {
         Ok(mb_per_s)
     }
 
-    /// Returns the seconds that `restore` took, once the restored escrow has listed every settlement.
-    async fn restore(&self, restore: impl FnOnce(&Dir) -> Result<()>) -> Result<f64> {
+    /// Returns the seconds that `restore` took and the size of its rows, once the restored escrow has listed every settlement.
+    async fn restore(&self, restore: impl FnOnce(&Dir) -> Result<()>) -> Result<(f64, u64)> {
         #[derive(serde::Deserialize)]
         struct Page {
             rows: Vec<IgnoredAny>,
@@ -225,7 +224,7 @@ impl Run<'_> {
         self.rig.slots(HUB).try_for_each(|slot| network.wipe(slot))?;
         let start = Instant::now();
         block_in_place(|| restore(&self.dir()))?;
-        let seconds = s_since(start);
+        let (seconds, rows_bytes) = (s_since(start), self.dir().store_path().join("rows").metadata()?.len());
         network.new_incarnation(HUB)?;
         self.rig.slots(HUB).try_for_each(|slot| network.start(slot))?;
         network.ready(HUB).await?;
@@ -239,6 +238,6 @@ impl Run<'_> {
             );
             (listed, after) = (listed + page.rows.len() as u64, page.next);
         }
-        Ok(seconds)
+        Ok((seconds, rows_bytes))
     }
 }
