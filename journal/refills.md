@@ -38,7 +38,10 @@ Speeds now count the rows as they are stored. They used to count a backup's byte
 | Its p99, over the calm one | 2.1 | 0.8; 1.8 |
 
 The sender takes about 1 s of CPU for those rows, and the receiver under 0.8 s on one thread. So the limit is near 250 MiB a second. Installing whole leaves would lift it.
-Only one change was measured by itself: compression with the old pauses gave a backup 47 to 53 MiB a second, so the rest of that gain is the throttle and the threads that it lets read ahead. Restores were not measured.
+Only one change was measured by itself: compression with the old pauses gave a backup 47 to 53 MiB a second, so the rest of that gain is the throttle and the threads that it lets read ahead.
+
+On a real disk, at about 30 runnable threads, one run refilled at 81 MiB a second with 1.3 times the p99, and backed up at 195 with 1.2 times. Its restore took 0.45 s, or 430 MiB a second.
+So a refill **missed** its target: no run had both 150 MiB a second and at most twice the p99. None had cold rows.
 
 **A gain that was not one.** With the new thread, two expected failures of the simulator passed. It had given each lane a disk of its own. They now share one, and both fail again.
 
