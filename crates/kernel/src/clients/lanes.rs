@@ -34,10 +34,7 @@ impl ClientStep<'_> {
                 args.refs.iter().for_each(|token| _ = self.need_url(*token));
                 return self.graph.need_way(target?);
             }
-            Request::Pin(token) => {
-                self.need_to_end_url(*token);
-                self.deed_of(*token);
-            }
+            Request::Pin(token) => self.need_to_pin(*token),
             Request::Revoke(token) => self.need_to_end_url(*token),
             Request::Promise { .. } if let Slot::Promise(id) = target? => _ = self.graph.need_value_of(id),
             _ => {}

@@ -41,6 +41,11 @@ impl ClientStep<'_> {
         XChaCha20Poly1305::new(&blake3::derive_key("vatkeep deeds", &self.past.identity().secret).into())
     }
 
+    pub(crate) fn need_to_pin(&mut self, token: Token) {
+        self.need_to_end_url(token);
+        self.deed_of(token);
+    }
+
     /// What to list for a URL, if its object has a deed. It serves as its own probe.
     pub(super) fn deed_of(&mut self, token: Token) -> Option<Pinned> {
         let target = self.url(token).ok()?;

@@ -381,9 +381,9 @@ impl Kernel {
             Command::DeleteDeadLetters { through } => {
                 _ = self.survey().pair_db.rows().dead_letters.get(&through)
             }
-            Command::Share { url } => ClientStep::of(self).need_to_end_url(url),
+            Command::Share { url } => ClientStep::of(self).need_to_pin(url),
             Command::RevokeUrl { id } | Command::PinUrl { id } => {
-                self.survey().find_url(id).inspect(|token| ClientStep::of(self).need_to_end_url(*token));
+                self.survey().find_url(id).inspect(|token| ClientStep::of(self).need_to_pin(*token));
             }
             Command::Import { name } => {
                 if let Some(Slot::Object(id)) = PairStep::of(self).need_name(name) {

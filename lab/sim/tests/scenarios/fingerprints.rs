@@ -103,7 +103,7 @@ fn fingerprints_that_were_given_by_the_rules_of_0_7_last() {
     });
     let root = world.introduce(holder, giver);
     let give_all = |world: &mut World| {
-        objects.iter().for_each(|&object| _ = give(world, giver, root, object));
+        objects.iter().for_each(|&object| give(world, giver, root, object));
         world.run_for_ms(5000);
         objects.map(|object| fingerprint(world, holder, object))
     };
