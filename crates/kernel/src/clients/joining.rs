@@ -5,7 +5,7 @@
 
 use vatkeep_abi::{
     MAX_METHOD_BYTES,
-    batch::{self, Entry, MAX_ITEMS},
+    batch::{self, Entry},
 };
 
 use super::{
@@ -22,12 +22,15 @@ use crate::{
 };
 
 /// A longer call goes alone. With the next, it keeps a batch's crank within what a step may write.
-const MOST_ITEM_BYTES: usize = 4 << 10;
+const MOST_ITEM_BYTES: usize = 16 << 10;
 const MOST_BYTES: usize = 64 << 10;
 /// Up to this many references are searched in place.
 const SEARCHED_SLOTS: usize = 8;
 
 struct Joining {
+    batch: PromiseId,
+    /// The first item's.
+    way: Way,
     body: Vec<u8>,
     /// Each is there once.
     slots: Vec<Slot>,
@@ -35,7 +38,27 @@ struct Joining {
     keys: Vec<Option<OutcomeKey>>,
 }
 
+impl Admitted<'_> {
+    /// Such a call is likely to wait for that promise, and only as a call of its own is a cycle through it found.
+    fn passes_a_promise(&self) -> bool {
+        self.slots.iter().any(|slot| matches!(slot, Slot::Promise(_)))
+    }
+}
+
 impl Joining {
+    /// It has room for so many like the first.
+    fn new(batch: PromiseId, first: &Admitted<'_>, items: usize) -> Self {
+        let body = batch::begin_arguments(MOST_BYTES.min((first.body.len() + 24) * items));
+        Self {
+            batch,
+            way: first.way,
+            body,
+            slots: Vec::new(),
+            index: Lookup::default(),
+            keys: Vec::with_capacity(items),
+        }
+    }
+
     fn place_of(&mut self, slot: Slot) -> u16 {
         let next = self.slots.len() as u16;
         let place = match self.slots.iter().take(SEARCHED_SLOTS).position(|known| *known == slot) {
@@ -111,45 +134,41 @@ impl ClientStep<'_> {
 
     /// Serves the request at the head, and with it those that may join it.
     pub(super) fn serve_together(&mut self, head: &Waiting, is_late: bool, offer: &(VatId, ObjectId, Offer)) {
-        let (stream, mut search) = (head.stream, Search::default());
+        let (mut search, most) = (Search::default(), self.vats[offer.0].batch_items);
         let Some(first) = self.serve(head, is_late) else { return };
-        let second = self.next_to_join(&mut search, offer);
+        let second = if first.passes_a_promise() { None } else { self.next_to_join(&mut search, offer) };
         let Some(mut next) = second else { return self.begin_alone(head, first) };
-        let (batch, way) = (PromiseId(self.ids.draw()), first.way);
-        let body = batch::begin_arguments(
-            MOST_BYTES.min((first.body.len() + 24) * (1 + self.clients.door.len() as usize)),
-        );
-        let mut joining = Joining { body, slots: Vec::new(), index: Lookup::default(), keys: Vec::new() };
-        self.admit_item(batch, &mut joining, head, first);
+        let mut joining =
+            Joining::new(PromiseId(self.ids.draw()), &first, most.min(2 + self.clients.door.len() as usize));
+        self.admit_item(&mut joining, head, first);
         loop {
-            if let Some(call) = self.serve(&next, false) {
-                self.admit_item(batch, &mut joining, &next, call);
+            match self.serve(&next, false) {
+                Some(call) if call.passes_a_promise() => {
+                    self.post_batch(head.stream, &offer.2.method, joining);
+                    self.begin_alone(&next, call);
+                    return self.clients.pins.unpin(next.pin);
+                }
+                Some(call) => self.admit_item(&mut joining, &next, call),
+                None => {}
             }
             self.clients.pins.unpin(next.pin);
             let has_room =
-                joining.keys.len() < MAX_ITEMS && joining.body.len() < MOST_BYTES && !self.log.is_step_full();
+                joining.keys.len() < most && joining.body.len() < MOST_BYTES && !self.log.is_step_full();
             let Some(waiting) = has_room.then(|| self.next_to_join(&mut search, offer)).flatten() else {
-                break;
+                return self.post_batch(head.stream, &offer.2.method, joining);
             };
             next = waiting;
         }
-        self.post_batch(stream, way, batch, &offer.2.method, joining);
     }
 
-    fn admit_item(&mut self, batch: PromiseId, joining: &mut Joining, waiting: &Waiting, call: Admitted<'_>) {
+    fn admit_item(&mut self, joining: &mut Joining, waiting: &Waiting, call: Admitted<'_>) {
         let result = self.begin(waiting, &call);
-        assert!(result == crate::vats::item(batch, joining.keys.len()), "judging a call draws no ID");
+        assert!(result == crate::vats::item(joining.batch, joining.keys.len()), "judging a call draws no ID");
         joining.add(call);
     }
 
-    fn post_batch(
-        &mut self,
-        stream: StreamId,
-        way: Way,
-        batch: PromiseId,
-        method: &str,
-        mut joining: Joining,
-    ) {
+    fn post_batch(&mut self, stream: StreamId, method: &str, mut joining: Joining) {
+        let Joining { batch, way, .. } = joining;
         batch::end_arguments(&mut joining.body);
         let call = Call {
             method: smol_str::format_smolstr!("{}{method}", batch::MARK),

@@ -173,9 +173,15 @@ impl VatStep<'_> {
         let (batch, mut from) = (call.batch(), 0);
         if self.is_queued(batch) {
             let code = self.vats[vat].row.code;
-            if self.breakage(target).is_some()
-                || self.crank(vat, code, call.cause(target), call.reply)?.is_err()
-            {
+            let commits = self.breakage(target).is_none()
+                && self.crank(vat, code, call.cause(target), call.reply)?.is_ok();
+            let most = &mut self.vats[vat].batch_items;
+            *most = if commits {
+                batch::MAX_ITEMS.min(*most + 1)
+            } else {
+                usize::from(call.items / 2).clamp(2, *most)
+            };
+            if !commits {
                 self.set_apart(batch, u128::MAX);
             }
         } else if let Some(place) = self.next_alone(call, 0) {

@@ -47,6 +47,8 @@ pub(crate) struct Vat {
     pub share: Share,
     /// The latest first.
     pub offers: Vec<super::Offer>,
+    /// How many its next batch may have. It halves when one fails, which may be for its size, and then grows by one with each.
+    pub batch_items: usize,
     /// Its next task is a batch that has had its own crank.
     pub(super) runs_items_alone: bool,
     /// The grant that was last looked up, so that a call to it need not wait for the maps.
@@ -77,6 +79,7 @@ impl Vat {
             rehearsals: Rehearsals::default(),
             share: Share::default(),
             offers: Vec::new(),
+            batch_items: vatkeep_abi::batch::MAX_ITEMS,
             runs_items_alone: false,
             former_code: None,
             last_grant: None,

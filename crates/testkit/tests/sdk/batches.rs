@@ -1,7 +1,10 @@
 //! Clients' calls that wait together are one crank, and each still has its own outcome.
 
 use vatkeep_sdk::{Item, prelude::*};
-use vatkeep_testkit::{Kernel, Pending, Remote, World, admin::Command};
+use vatkeep_testkit::{
+    Kernel, Pending, Remote, World,
+    admin::{Answer, Command, Paging},
+};
 
 vat!(Till, Drawer);
 
@@ -12,6 +15,7 @@ pub struct Till {
     cranks: Vec<Vec<u64>>,
     open: Vec<(Answers<u64>, u8, u64)>,
     resolvers: Vec<Resolver<u64>>,
+    most_items: Option<usize>,
 }
 
 #[object]
@@ -51,6 +55,7 @@ impl Till {
     #[batch(take)]
     fn take_many(&mut self, batch: Batch<(u64, Then), u64>) {
         let (mut replies, mut taken) = (Replies::new(), Vec::new());
+        assert!(self.most_items.is_none_or(|most| batch.items.len() <= most), "it is too large");
         for Item { place, args: (number, then), .. } in batch.items {
             match then {
                 Then::Answer => replies.fulfil(place, number),
@@ -79,6 +84,14 @@ impl Till {
             answers.send(replies);
         }
         self.resolvers.drain(..).for_each(|resolver| _ = resolver.fulfil(number));
+    }
+
+    pub fn limit(&mut self, most_items: usize) {
+        self.most_items = Some(most_items);
+    }
+
+    pub fn ticket(&mut self) -> (Promise<Ref<Drawer>>,) {
+        (Promise::open().0,)
     }
 
     pub fn forget_open(&mut self) {
@@ -201,6 +214,58 @@ fn after_a_trap_each_item_runs_by_itself_and_once_wherever_the_kernel_crashes() 
 }
 
 #[test]
+fn a_method_that_fails_for_the_size_of_its_batches_gets_smaller_ones() {
+    let world = World::new();
+    let (_, till) = till(&world);
+    till.limit(50).wait().unwrap();
+
+    let rounds = [(); 3].map(|()| {
+        assert!(take(till, [Then::Answer; 80]).into_iter().map(|call| call.wait().unwrap()).eq(1..=80));
+        till.cranks().wait().unwrap().len()
+    });
+    assert_eq!(rounds, [80, 2, 2]);
+}
+
+#[test]
+fn no_caller_can_send_a_batch_of_its_own() {
+    let world = World::new();
+    let (_, till) = till(&world);
+
+    assert_eq!(failure(till.call::<u64>("*take", (Bytes::new(),))).1, Effect::DidNotRun);
+    assert_eq!(failure(till.call::<u64>("take_many", (Bytes::new(),))).0, Code::NoSuchMethod);
+}
+
+#[test]
+fn an_item_that_was_open_in_a_backup_is_answered_after_a_restore() {
+    let world = World::new();
+    let (kernel, till) = till(&world);
+    let [first, second] = take(till, [Then::Wait; 2]);
+    world.run();
+    let backup = world.backup(kernel);
+    till.release(1).wait().unwrap();
+    world.restore(kernel, &backup);
+    till.release(2).wait().unwrap();
+
+    assert_eq!([first, second].map(|call| call.wait().unwrap()), [1, 2]);
+    assert_eq!(till.cranks().wait().unwrap(), [[1, 2]]);
+}
+
+#[test]
+fn an_operator_finds_an_open_item_by_its_key() {
+    let world = World::new();
+    let (kernel, till) = till(&world);
+    _ = take(till, [Then::Wait, Then::Answer, Then::Wait]);
+    world.run();
+    let is_found = |key: &u64| {
+        let found = world
+            .admin(kernel, Command::Find { text: key.to_string(), paging: Paging { from: 0, limit: 10 } });
+        matches!(found, Ok(Answer::Promises(page)) if !page.rows.is_empty())
+    };
+
+    assert_eq!((0..20).filter(is_found).count(), 2);
+}
+
+#[test]
 fn open_items_outlast_crashes_and_upgrades_and_hold_up_no_other() {
     let world = World::new();
     let (kernel, till) = till(&world);
@@ -259,6 +324,18 @@ fn a_batch_may_span_objects_and_each_item_has_only_its_own_target_and_references
         assert_eq!((name, world.remote(other).name().wait().unwrap()), (nth, 11 - nth));
     }
     assert_eq!(till.cranks().wait().unwrap(), [Vec::from_iter(0..12)]);
+}
+
+#[test]
+fn a_call_that_passes_a_promise_goes_alone_and_those_behind_it_are_joined_again() {
+    let world = World::new();
+    let (_, till) = till(&world);
+    let (drawers, (promise,)) = (drawers::<5>(&world, till), till.ticket().wait().unwrap());
+    let other = |nth| if nth == 2 { promise.pipeline() } else { drawers[2].reference() };
+    let calls = Vec::from_iter((0..5).map(|nth| drawers[nth].pair(other(nth))));
+
+    assert!(calls.into_iter().map(|call| call.wait().unwrap().0).eq(0..5));
+    assert_eq!(till.cranks().wait().unwrap(), [[0, 1], [3, 4]]);
 }
 
 #[test]
