@@ -22,7 +22,7 @@ use vatkeep_wire::Token;
 use crate::{
     admission::Ask,
     answer::{Asked, Outcome, write_refusal},
-    glance::Glance,
+    glance::{Alike, Glance},
     patience::LINGER,
     places::Place,
     port::Charge,
@@ -34,6 +34,8 @@ use crate::{
 };
 
 const READ_BYTES: usize = 32 << 10;
+/// For a stream that is behind in an overload, most of whose lines are refused.
+const FLOOD_READ_BYTES: usize = 128 << 10;
 const FULL_OUTPUT_BYTES: usize = 64 << 10;
 /// A stranger, or a stream that was throttled a moment ago, is read this much at a time. A stranger is not read while it
 /// has this many requests open.
@@ -60,6 +62,7 @@ pub(crate) async fn serve(
         shown: Vec::new(),
         account: Account::default(),
         refused: 0,
+        last_refused: Alike::default(),
     };
     let (mut pulse, mut is_pulse_due, mut has_written) = (pin!(sleep(PULSE)), false, false);
     let last_word = loop {
@@ -164,7 +167,11 @@ impl Input {
             upload.cover(self.bytes.len()).await;
         }
         let was_paused = not_before.is_some_and(|at| at.elapsed() < LINGER);
-        let most_bytes = if place.is_stranger() || was_paused { STRANGERS_READ_BYTES } else { READ_BYTES };
+        let most_bytes = match () {
+            () if place.is_stranger() || was_paused => STRANGERS_READ_BYTES,
+            () if self.filled_read && shared.admission.is_overloaded() => FLOOD_READ_BYTES,
+            () => READ_BYTES,
+        };
         self.bytes.reserve(most_bytes);
         let mut socket = socket.take(most_bytes as u64);
         self.awaits_client = true;
@@ -190,7 +197,7 @@ impl Input {
         mut handle: impl FnMut(&[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
         self.awaits_client = false;
-        self.filled_read = count == READ_BYTES || count == STRANGERS_READ_BYTES;
+        self.filled_read = count >= READ_BYTES || count == STRANGERS_READ_BYTES;
         let old = self.bytes.len() - count;
         let mut start = 0;
         for end in memchr::memchr_iter(b'\n', &self.bytes[old..]).map(|at| old + at) {
@@ -201,7 +208,7 @@ impl Input {
             start = end + 1;
         }
         self.bytes.drain(..start);
-        if start > 0 && self.long.take().is_some() {
+        if start > 0 && (self.long.take().is_some() || !self.filled_read) {
             self.bytes.shrink_to(2 * READ_BYTES);
         }
         if self.bytes.len() > MAX_REQUEST_BYTES { Err(too_large()) } else { Ok(()) }
@@ -243,6 +250,8 @@ struct Stream<'a> {
     account: Account,
     /// How many lines of this read admission has refused.
     refused: u32,
+    /// The last of those. Admission would refuse its like too.
+    last_refused: Alike,
 }
 
 impl Stream<'_> {
@@ -280,13 +289,18 @@ impl Stream<'_> {
     fn refuses(&mut self, id: u64, ask: Ask<'_>) -> bool {
         let refuses = !self.session.admits(ask);
         if refuses {
-            write_refusal(ask, Some(id), &mut self.output.bytes);
-            self.refused += 1;
+            self.refuse(id, ask);
         }
         refuses
     }
 
+    fn refuse(&mut self, id: u64, ask: Ask<'_>) {
+        write_refusal(ask, Some(id), &mut self.output.bytes);
+        self.refused += 1;
+    }
+
     fn count_refused(&mut self) {
+        self.last_refused.forget();
         if let count @ 1.. = mem::take(&mut self.refused) {
             let shared = &self.place.context.shared;
             shared.count_refused(count);
@@ -299,11 +313,19 @@ impl Stream<'_> {
         if line.is_empty() {
             return Ok(());
         }
+        if let Some((id, ask)) = self.last_refused.find(line).filter(|(id, _)| !self.session.is_open(*id)) {
+            self.refuse(id, ask);
+            return Ok(());
+        }
         let bytes = line.len();
         let text =
             str::from_utf8(line).map_err(|_| bad("a line is not UTF-8"))?.trim_start_matches('\u{feff}');
         let glanced = Glance::at(text).filter(|it| !self.session.is_open(it.id));
-        if glanced.as_ref().is_some_and(|it| self.refuses(it.id, it.ask) || self.starts_at_a_glance(it)) {
+        if let Some(refused) = glanced.as_ref().filter(|it| self.refuses(it.id, it.ask)) {
+            self.last_refused.remember(text, refused);
+            return Ok(());
+        }
+        if glanced.as_ref().is_some_and(|it| self.starts_at_a_glance(it)) {
             return Ok(());
         }
         let line = serde_json::from_str::<RequestLine>(text).map_err(|error| {

@@ -9,10 +9,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// What a refusal weighs if the gateway makes it: a million a second.
-const EACH: Duration = Duration::from_micros(1);
+/// What a refusal weighs if the gateway makes it: two million a second.
+const EACH: Duration = Duration::from_nanos(500);
 /// One that the kernel makes: 50,000 a second.
-pub(crate) const KERNEL_WEIGHT: u32 = 20;
+pub(crate) const KERNEL_WEIGHT: u32 = 40;
 /// An eviction refuses no new work, so there is less to lose by slowing those who cause many.
 pub(crate) const EVICTION_WEIGHT: u32 = 5 * KERNEL_WEIGHT;
 /// How far the clock may fall behind. A full door sheds its queue at once, and would run dry if its streams then paused.
