@@ -26,7 +26,7 @@ const PATHS_PER_SPARE_WAIT: u64 = 6;
 const MOST_UNASKED_SPARE_US: u64 = 40_000;
 /// Nor is a wait any use to a thread that is short of time. So from the first of these loads to the second, its gap grows to so
 /// much for each peer that a group writes to, and for the group's own sync.
-const SHORT_OF_TIME_PERCENT: (u64, u64) = (70, 95);
+const SHORT_OF_TIME_PERCENT: (u64, u64) = (88, 98);
 const BUSY_GAP_PER_PEER_US: u64 = 1000;
 const MOST_BUSY_GAP_US: u64 = 12_000;
 /// A gap is worth this much at most for each input of the last group, so it shrinks again if it gathers little.
