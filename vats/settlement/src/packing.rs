@@ -74,6 +74,13 @@ pub fn put_bytes(row: &mut Vec<u8>, bytes: &[u8]) {
     }
 }
 
+/// A number that is likely to be near the `last`, on either side, which it then replaces.
+#[inline(always)]
+pub fn put_step(row: &mut Vec<u8>, last: &mut u64, number: u64) {
+    let step = number.wrapping_sub(std::mem::replace(last, number)) as i64;
+    put_number(row, (step << 1 ^ step >> 63) as u64);
+}
+
 /// For a part of a row that this vat has laid out by hand. Its ranges are of the whole row.
 pub struct Reader<'a> {
     row: &'a [u8],
@@ -114,6 +121,13 @@ impl<'a> Reader<'a> {
             }
             shift += 7;
         }
+    }
+
+    #[inline(always)]
+    pub fn step(&mut self, last: &mut u64) -> u64 {
+        let step = self.number();
+        *last = last.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg());
+        *last
     }
 
     #[inline(always)]

@@ -47,9 +47,6 @@ impl Escrow {
         is_operator: bool,
         is_sound: impl Fn(&Self, &To) -> bool,
     ) {
-        if self.queue.has_reserves() {
-            self.flush(this).into_iter().for_each(|flight| Courier::spawn(this, Task::Carry(flight)));
-        }
         let (first, count) = (self.counts.admitted + 1, calls.items.len());
         let (mut round, mut keys) = (Round::with_capacity(count), Vec::with_capacity(count));
         let (mut atlas, mut replies, mut failed, mut legs) =
@@ -86,7 +83,7 @@ impl Escrow {
                 Err(error) => failed.push(Failed { place, key, after: self.counts.admitted, error }),
             }
         }
-        let mut holders = self.claim_ids(&keys).into_iter();
+        let mut holders = self.numbers.claim_many(keys).into_iter();
         round.retain_mut(|InHand { number, attempt }| {
             let is_new = holders.next().flatten().is_none();
             match attempt.seat {
@@ -108,26 +105,13 @@ impl Escrow {
         }
     }
 
-    fn claim_ids(&mut self, keys: &[(IdKey, u64)]) -> Vec<Option<u64>> {
-        let claim = |(key, number): &(IdKey, u64)| {
-            self.numbers.get(key).or_else(|| {
-                self.numbers.insert(key, number);
-                None
-            })
-        };
-        keys.iter().map(claim).collect()
-    }
-
     fn send_new(&mut self, this: Ref<Self>, mut round: Round) {
-        if self.queue.would_be_overtaken(&round) {
+        let mut weight = Weight::of_flight();
+        if self.queue.needs_no_company(&round) && round.iter().all(|it| weight.add(Some(&it.attempt))) {
+            self.launch(this, round, None).into_iter().for_each(|it| Courier::spawn(this, Task::Carry(it)));
+        } else {
             self.gather(this, &round);
-            return self.put_down(&mut round);
-        }
-        while !round.is_empty() {
-            let mut weight = Weight::default();
-            let rest = round.split_off(round.iter().take_while(|it| weight.add(Some(&it.attempt))).count());
-            let flight = self.launch(this, std::mem::replace(&mut round, rest), None);
-            flight.into_iter().for_each(|flight| Courier::spawn(this, Task::Carry(flight)));
+            self.put_down(&mut round);
         }
     }
 }

@@ -5,6 +5,7 @@
 //! | Terms | Once | What never changes |
 //! | Ends | By each crank that changes any of them | When they began, and in a few bytes how far each, and each of its ledgers, has come |
 //! | Notes | Once, if any has one, and removed when all have finished | What travels with their ends |
+//! | Memos | Once, if its reserves wait for company, and removed when they have left | What travels with those |
 //!
 //! A try whose entry of ends is empty is kept apart, or is gone.
 
@@ -15,19 +16,33 @@ use vatkeep_sdk::prelude::*;
 use super::{
     attempt::Try,
     round::InHand,
-    row::{Origin, is_unfinished},
+    row::{Origin, has_memos, is_unfinished},
     tries::Tries,
 };
 use crate::{
-    packing::Reader,
+    packing::{Reader, put_bytes},
     runs::{self, Entries, put_entry},
 };
 
-/// Of a row of ends: its origin, and whether it has notes.
+/// Of a row of ends: its origin, and which other rows it has.
 const HEADER_BYTES: usize = 17;
+const NOTES: u8 = 1;
+const MEMOS: u8 = 2;
 
 /// A row, and a place in it.
 struct Open<Row>(Row, Entries);
+
+/// A row that is read when a try first needs it.
+struct Lazy(Option<Open<Bytes>>);
+
+impl Lazy {
+    #[inline(always)]
+    fn entry(&mut self, rows: &Map<u64, Bytes>, first: u64, nth: usize) -> &[u8] {
+        let Open(row, entries) =
+            self.0.get_or_insert_with(|| Open(rows.get(&first).unwrap_or_default(), Entries::from(0)));
+        entries.find(row, nth).map_or(&[], |entry| &row[entry])
+    }
+}
 
 /// A batch as it was read.
 pub(super) struct Batch {
@@ -35,8 +50,9 @@ pub(super) struct Batch {
     origin: Origin,
     terms: Open<Rc<Bytes>>,
     ends: Open<Bytes>,
-    /// They are read when a try first needs them.
-    notes: Option<Open<Bytes>>,
+    has_notes: bool,
+    notes: Lazy,
+    memos: Lazy,
 }
 
 /// What a crank has to store of one try.
@@ -82,26 +98,23 @@ impl Tries {
     fn open(&self, first: u64, ends: Bytes) -> Batch {
         let mut header = Reader::new(&ends, 0..HEADER_BYTES);
         let origin = Origin { begun: header.word(), submitted: Time(header.word()) };
-        let notes = (header.byte() == 0).then(|| Open(Bytes::new(), Entries::from(0)));
+        let has_notes = header.byte() & NOTES != 0;
         let terms = Rc::new(self.terms.get(&first).expect("a batch has its terms"));
         let (terms, ends) = (Open(terms, Entries::from(0)), Open(ends, Entries::from(HEADER_BYTES)));
-        Batch { first, origin, terms, ends, notes }
+        Batch { first, origin, terms, ends, has_notes, notes: Lazy(None), memos: Lazy(None) }
     }
 
     /// For a try that it [has](Batch::has).
     #[inline(always)]
     pub fn read_batched(&self, batch: &mut Batch, number: u64) -> Try {
-        let Batch { first, origin, terms, ends, notes } = batch;
+        let Batch { first, origin, terms, ends, has_notes, notes, memos } = batch;
         let nth = (number - *first) as usize;
         let ends = &ends.0[ends.1.find(&ends.0, nth).expect("it has the try")];
-        let mut note: &[u8] = &[];
-        if is_unfinished(ends) {
-            let notes = notes
-                .get_or_insert_with(|| Open(self.notes.get(first).unwrap_or_default(), Entries::from(0)));
-            note = notes.1.find(&notes.0, nth).map_or(note, |entry| &notes.0[entry]);
-        }
+        let note =
+            if *has_notes && is_unfinished(ends) { notes.entry(&self.notes, *first, nth) } else { &[] };
+        let memos = if has_memos(ends) { memos.entry(&self.memos, *first, nth) } else { &[] };
         let entry = terms.1.find(&terms.0, nth).expect("each row has every try");
-        Try::from_entries((&terms.0, entry), ends, note, (*first, *origin))
+        Try::from_entries((&terms.0, entry), ends, (note, memos), (*first, *origin))
     }
 
     /// For tries that have just begun, in order, and in one block.
@@ -109,19 +122,26 @@ impl Tries {
         let (first, has_notes) = (tries[0].number, tries.iter().any(|it| !it.attempt.note.is_empty()));
         let (mut terms, mut ends) =
             (Vec::with_capacity(96 * tries.len()), Vec::with_capacity(16 * tries.len()));
-        let mut notes = Vec::new();
+        let memo_bytes: usize = tries.iter().map(|it| it.attempt.memo_bytes()).sum();
+        let (mut notes, mut memos) = (Vec::new(), Vec::new());
+        memos.reserve(if memo_bytes > 0 { memo_bytes + 8 * tries.len() } else { 0 });
         ends.extend_from_slice([origin.begun, origin.submitted.0].map(u64::to_le_bytes).as_flattened());
-        ends.push(has_notes.into());
+        ends.push(u8::from(has_notes) * NOTES + u8::from(memo_bytes > 0) * MEMOS);
         let mut next = first;
         for InHand { number, attempt } in tries {
             for _ in next..*number {
-                [&mut terms, &mut ends, &mut notes].into_iter().for_each(|row| put_entry(row, |_| {}));
+                [&mut terms, &mut ends, &mut notes, &mut memos]
+                    .into_iter()
+                    .for_each(|row| put_entry(row, |_| {}));
             }
             next = number + 1;
             put_entry(&mut terms, |row| attempt.put_terms_entry(row));
             put_entry(&mut ends, |row| attempt.put_ends_entry(row, origin));
             if has_notes {
                 put_entry(&mut notes, |row| row.extend_from_slice(&attempt.note));
+            }
+            if memo_bytes > 0 {
+                put_entry(&mut memos, |row| attempt.parcels.iter().for_each(|it| put_bytes(row, &it.memo)));
             }
         }
         runs::begin(&mut self.starts, first);
@@ -130,16 +150,18 @@ impl Tries {
         if has_notes {
             self.notes.insert(&first, &notes.into());
         }
+        if memo_bytes > 0 {
+            self.memos.insert(&first, &memos.into());
+        }
     }
 
-    /// The changes are in order. A try that no longer fits is *spilled*: it is kept apart from now on.
+    /// The changes are in order. A try that no longer fits, as when its link has no room for its memos, is *spilled*: it is kept apart from now on.
     pub fn change_batch<'a>(&mut self, first: u64, changes: impl Iterator<Item = (u64, Change<'a>)>) {
         let Some(old) = self.ends.get(&first) else {
             return changes.for_each(|(number, change)| self.change_apart(number, change));
         };
         let mut header = Reader::new(&old, 0..HEADER_BYTES);
-        let (origin, had_notes) =
-            (Origin { begun: header.word(), submitted: Time(header.word()) }, header.byte());
+        let (origin, rows) = (Origin { begun: header.word(), submitted: Time(header.word()) }, header.byte());
         let (mut new, mut entries, mut copied) =
             (Vec::with_capacity(2 * old.len()), Entries::from(HEADER_BYTES), 0);
         let (mut has_finished, mut has_removed) = (false, false);
@@ -150,7 +172,9 @@ impl Tries {
             }
             copied = entry.end;
             match change {
-                Change::Keep(attempt) if !entry.is_empty() && attempt.fits_entries(origin) => {
+                Change::Keep(attempt)
+                    if !entry.is_empty() && attempt.fits_entries(origin) && attempt.memo_bytes() == 0 =>
+                {
                     let start = new.len() + 2;
                     put_entry(&mut new, |row| attempt.put_ends_entry(row, origin));
                     has_finished |= !is_unfinished(&new[start..]);
@@ -170,14 +194,20 @@ impl Tries {
             (0..).map_while(|nth| entries.find(&new, nth)).any(|entry| is_sought(&new[entry]))
         };
         let is_gone = has_removed && !has_any(|entry| !entry.is_empty());
-        if had_notes != 0 && (has_finished || has_removed) && !has_any(is_unfinished) {
-            self.notes.remove(&first);
-            new[HEADER_BYTES - 1] = 0;
+        let lacks_notes = rows & NOTES != 0 && (has_finished || has_removed) && !has_any(is_unfinished);
+        if rows & MEMOS != 0 && !has_any(has_memos) {
+            self.memos.set_many([(first, None::<Bytes>)]);
+            new[HEADER_BYTES - 1] &= !MEMOS;
+        }
+        if lacks_notes {
+            self.notes.set_many([(first, None::<Bytes>)]);
+            new[HEADER_BYTES - 1] &= !NOTES;
         }
         if is_gone {
             runs::remove(&mut self.starts, first);
-            self.terms.remove(&first);
-            self.ends.remove(&first);
+            [&mut self.terms, &mut self.ends]
+                .into_iter()
+                .for_each(|rows| rows.set_many([(first, None::<Bytes>)]));
         } else {
             self.ends.insert(&first, &new.into());
         }

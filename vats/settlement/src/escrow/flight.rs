@@ -3,7 +3,6 @@
 //! A vat can wait only in a call. A *flight* is such a call: it has some messages that await answers, and the timeouts of
 //! their tries, and no other state. A lone settlement's own call is its flight, so that it costs no crank of any other.
 
-use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
 use super::{
@@ -11,13 +10,13 @@ use super::{
     attempt::{Event, Stage, vetted},
     courier::{Courier, Task},
     lone::Lone,
+    manifest::{Manifest, Message, Timeout},
     round::{InHand, Round, find},
     settle::Next,
 };
 use crate::{
     Cause,
     ledger::DoorCalls,
-    packing::{pack, unpack},
     wire::{self, End, Objections},
 };
 
@@ -28,28 +27,12 @@ const MOST_WAKES: usize = 16;
 /// Each wake also writes its tries, so a single try with more messages than that lets its answers gather for this long.
 /// So does a flight of many tries that is late already, as each is behind a cut.
 const GATHERING: Duration = Duration::from_millis(50);
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Message {
-    pub ledger: String,
-    pub is_remote: bool,
-    /// It asks for the vote on a share that is being screened.
-    pub is_vote: bool,
-    /// The try and the part of each item.
-    pub parts: Vec<(u64, usize)>,
-}
+/// A try needs all its ledgers, so to land at each answer would mostly be for nothing. A flight with this many items lets the rest
+/// gather for half as long as the first took, and no longer than this.
+const CROWD: usize = 16;
+const CROWD_GATHERING: Duration = Duration::from_millis(10);
 
 pub(super) type Sent = (Message, Promise<Option<Bytes>>);
-
-/// A try, and when it is due.
-type Timeout = (u64, Moment);
-
-#[derive(Serialize, Deserialize)]
-struct Manifest {
-    history: u64,
-    messages: Vec<Message>,
-    timeouts: Vec<Timeout>,
-}
 
 #[record(compact)]
 #[derive(Clone)]
@@ -67,6 +50,9 @@ pub(super) struct Flight {
     /// Of its tries, only so that `vatkeep why` finds the call. One of many gets them once it has waited in vain.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     ids: Vec<String>,
+    /// When its first messages left, if it has so many tries that answers should gather for a part of the time that they have taken.
+    #[serde(default, rename = "left_at", skip_serializing_if = "Option::is_none")]
+    left_at: Option<Moment>,
 }
 
 impl Flight {
@@ -83,15 +69,18 @@ impl Flight {
     ) -> Self {
         let due = timeouts.iter().map(|(_, due)| Moment(due.0.saturating_add(1))).min();
         let until = due.into_iter().chain((!is_patient).then(|| Moment::now() + PATIENCE)).min();
+        let items: usize = sent.iter().map(|(message, _)| message.parts.len()).sum();
+        let left_at = (!is_joint && sent.len() > 1 && items >= CROWD).then(Moment::now);
         let (messages, answers) = sent.into_iter().unzip();
         Self {
             answers,
-            manifest: pack(&Manifest { history, messages, timeouts }),
+            manifest: Manifest { history, messages, timeouts }.pack(),
             is_joint,
             until,
             is_wide: false,
             is_bulk: false,
             ids: Vec::new(),
+            left_at,
         }
     }
 
@@ -107,8 +96,13 @@ impl Flight {
             (None, true) => _ = try_join_all(&self.answers).await,
             (None, false) => _ = first(&self.answers).await,
         }
-        if self.is_late() && self.has_time() {
-            _ = timeout(GATHERING, join_all(&self.answers)).await;
+        let span = match self.left_at {
+            _ if self.is_late() => GATHERING,
+            Some(left_at) => (left_at.elapsed() / 2).min(CROWD_GATHERING),
+            None => return,
+        };
+        if span >= Duration::from_millis(1) && self.has_time() {
+            _ = timeout(span, join_all(&self.answers)).await;
         }
     }
 
@@ -202,7 +196,7 @@ fn waive_votes(round: &mut Round, awaited: &mut Vec<Sent>) {
 impl Escrow {
     /// Reads the answers that have come, and acts on them and on the timeouts. The tries in `also` are taken up too.
     fn read_answers(&mut self, this: Ref<Self>, flight: &Flight, mut also: Vec<u64>) -> (Round, Aloft) {
-        let Manifest { history, messages, mut timeouts } = unpack(&flight.manifest);
+        let Manifest { history, messages, mut timeouts } = Manifest::unpack(&flight.manifest);
         if history != incarnation() {
             return (self.take_up(also), Aloft::default());
         }
@@ -220,10 +214,10 @@ impl Escrow {
         let (now, is_last) = (Moment::now(), earlier.is_empty());
         let is_checked = |due: Moment| is_last || now > due;
         also.extend(timeouts.iter().filter(|(_, due)| is_checked(*due)).map(|(number, _)| number));
-        let mut round = self.take_up(also);
-        if round.len() > 1 {
-            vatkeep_sdk::declare_items(round.len() as _);
+        if also.len() > 4 {
+            vatkeep_sdk::declare_items(also.len() / 2);
         }
+        let mut round = self.take_up(also);
         if timeouts.iter().any(|(_, due)| now > *due) {
             self.advance(&mut round);
         }
@@ -320,7 +314,10 @@ impl Escrow {
             aloft.ids = if flight.ids.is_empty() { self.ids_of(&aloft.earlier) } else { flight.ids.clone() };
         }
         self.put_down(&mut round);
-        aloft.into_flight(this, &round).map(|next| Flight { is_bulk: flight.is_bulk, ..next })
+        let is_same = aloft.sent.is_empty();
+        let next = aloft.into_flight(this, &round)?;
+        let left_at = if is_same { next.left_at.and(flight.left_at) } else { next.left_at };
+        Some(Flight { is_bulk: flight.is_bulk, left_at, ..next })
     }
 
     fn ids_of(&self, sent: &[Sent]) -> Vec<String> {
@@ -395,7 +392,7 @@ impl Escrow {
         client: Option<u64>,
         flight: &Flight,
     ) -> Option<Promise<Status>> {
-        let Manifest { messages, timeouts, .. } = unpack(&flight.manifest);
+        let Manifest { messages, timeouts, .. } = Manifest::unpack(&flight.manifest);
         let sent = messages.iter().flat_map(|it| &it.parts).map(|(number, _)| *number);
         let all = sent.chain(timeouts.iter().map(|(number, _)| *number)).chain(client).collect();
         let (mut round, aloft) = self.read_answers(this, flight, all);

@@ -70,7 +70,9 @@ impl Escrow {
             && key.0 <= horizon
         {
             self.outcomes.exported_runs.remove(last.insert(key));
-            for number in unpack_numbers(&run) {
+            let numbers = unpack_numbers(&run);
+            vatkeep_sdk::declare_items(numbers.len());
+            for number in numbers {
                 match slice.load < 2 * SLICE_LEGS {
                     true => self.consider(number, horizon, &mut slice),
                     false => self.outcomes.exported.insert(&(key.0, number), &()),
@@ -115,7 +117,9 @@ impl Escrow {
     }
 
     fn delete(&mut self, gone: &mut Round, horizon: Time) {
-        gone.sort_by_cached_key(|it| it.number);
+        if !gone.is_sorted_by_key(|it| it.number) {
+            gone.sort_by_cached_key(|it| it.number);
+        }
         self.tries.forget(gone);
         self.note_forgotten(gone);
         for InHand { number, attempt } in gone {
@@ -131,7 +135,7 @@ impl Escrow {
         horizon: Time,
     ) {
         if self.retention.forget(id, horizon) {
-            self.numbers.remove(&id.key_of(payer.as_ref(), self.counts.salt));
+            self.numbers.set_many([(id.key_of(payer.as_ref(), self.counts.salt), None::<u64>)]);
         } else if end != Found::USUAL {
             self.outcomes.unusual.insert(&number, &(end.0 == Outcome::Committed, end.1));
         }

@@ -17,11 +17,12 @@ use super::{
 
 /// How long a link that has taken a reserve is believed to have room. Then a try goes alone to each ledger.
 const TRUST: Duration = Duration::from_millis(60);
-/// What one crank sends at most, unless it is one try. It takes a ledger about a millisecond.
+/// What one crank sends to each two ledgers at most, unless it is one try. It takes a ledger about a millisecond.
 const MOST_LEGS: usize = 256;
 const MOST_BYTES: usize = 128 << 10;
+const MOST_SHARES: usize = 4;
 /// With so many, a shared message would save less than it costs to store and read them again.
-const TRIES_PER_LEDGER: usize = 6;
+const TRIES_PER_LEDGER: usize = 10;
 
 #[record(packed)]
 #[derive(Default)]
@@ -53,23 +54,35 @@ pub(super) struct Load {
     weight: Weight,
 }
 
-#[derive(Default)]
 pub(super) struct Weight {
     legs: usize,
     bytes: usize,
+    /// How many ledgers' worth it may have. The tries of a flight may have more in all, if they are spread over many.
+    most_shares: usize,
+    ledgers: u64,
+}
+
+impl Default for Weight {
+    fn default() -> Self {
+        Self { legs: 0, bytes: 0, most_shares: 1, ledgers: 0 }
+    }
 }
 
 impl Weight {
+    pub fn of_flight() -> Self {
+        Self { most_shares: MOST_SHARES, ..Self::default() }
+    }
+
     /// Returns false if it is now too much. A try that has finished still counts a little.
     pub fn add(&mut self, next: Option<&Try>) -> bool {
-        let (legs, bytes) = next.map_or((1, 0), |attempt| {
-            (
-                attempt.leg_count as usize,
-                attempt.parcels.iter().map(|it| it.memo.len() + attempt.note.len()).sum(),
-            )
-        });
+        let (legs, bytes) = next
+            .map_or((1, 0), |it| (it.leg_count as usize, it.memo_bytes() + it.parcels.len() * it.note.len()));
         (self.legs, self.bytes) = (self.legs + legs, self.bytes + bytes);
-        self.legs == legs || self.legs <= MOST_LEGS && self.bytes <= MOST_BYTES
+        if (self.ledgers.count_ones() as usize) < 2 * self.most_shares {
+            self.ledgers |= next.map_or(0, ledger_bits);
+        }
+        let shares = (self.ledgers.count_ones() as usize / 2).clamp(1, self.most_shares);
+        self.legs == legs || self.legs <= shares * MOST_LEGS && self.bytes <= shares * MOST_BYTES
     }
 }
 
@@ -117,14 +130,10 @@ impl Queue {
             && !self.would_be_overtaken(round)
     }
 
-    pub fn has_reserves(&self) -> bool {
-        self.gathering.queued != 0
-    }
-
-    pub fn would_be_overtaken(&self, round: &Round) -> bool {
+    fn would_be_overtaken(&self, round: &Round) -> bool {
         let overtakes =
             |it: &InHand| it.attempt.end().is_none() && ledger_bits(&it.attempt) & self.gathering.queued != 0;
-        self.has_reserves() && round.iter().any(overtakes)
+        self.gathering.queued != 0 && round.iter().any(overtakes)
     }
 
     pub fn push(&mut self, this: Ref<Escrow>, number: u64) {
@@ -175,8 +184,9 @@ impl Escrow {
 
     /// Sends what has been gathered, or the oldest of it.
     pub(super) fn flush(&mut self, this: Ref<Self>) -> Option<Flight> {
-        let (mut load, mut is_empty) = (Load::default(), true);
+        let (mut load, mut is_empty) = (Load { weight: Weight::of_flight(), ..Load::default() }, true);
         while is_empty && let Some((first, count)) = self.queue.take_run() {
+            declare_items((count as usize).min(MOST_SHARES * MOST_LEGS / 2));
             if let Some(taken) = (0..count).find(|nth| !load.add(self, first + u64::from(*nth))) {
                 self.queue.keep_run(first + u64::from(taken), count - taken);
                 Courier::spawn(this, Task::Flush);
@@ -184,9 +194,8 @@ impl Escrow {
             }
         }
         let mut round = load.round;
-        declare_items(round.len() as _);
         if !round.is_sorted_by(|one, other| one.number < other.number) {
-            round.sort_unstable_by_key(|it| it.number);
+            round.sort_by_cached_key(|it| it.number);
             round.dedup_by_key(|it| it.number);
         }
         if is_empty {

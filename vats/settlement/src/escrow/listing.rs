@@ -7,7 +7,7 @@ use crate::{
     Cursor, Pruned, SLICE_ROWS,
     feed::{Feed, Row, Stamp, Stamps},
     layout::is_apart,
-    packing::{Reader, put_number},
+    packing::{Reader, put_step},
     runs::{self, BLOCK},
 };
 
@@ -27,11 +27,10 @@ impl Row for Announcement {
     }
 }
 
-/// Each is stored as its distance from the one before.
 fn pack_numbers(numbers: &[u64]) -> Bytes {
     let (mut packed, mut last) = (Vec::with_capacity(8 + numbers.len()), 0);
     for &number in numbers {
-        put_number(&mut packed, number.wrapping_sub(std::mem::replace(&mut last, number)));
+        put_step(&mut packed, &mut last, number);
     }
     packed.into()
 }
@@ -40,8 +39,7 @@ pub(super) fn unpack_numbers(packed: &[u8]) -> Vec<u64> {
     let (mut from, mut numbers, mut last) =
         (Reader::new(packed, 0..packed.len()), Vec::with_capacity(packed.len()), 0u64);
     while !from.is_at_end() {
-        last = last.wrapping_add(from.number());
-        numbers.push(last);
+        numbers.push(from.step(&mut last));
     }
     numbers
 }

@@ -8,7 +8,8 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Escrow,
     attempt::{Event, Try},
-    flight::{Aloft, Flight, Message, PATIENCE},
+    flight::{Aloft, Flight, PATIENCE},
+    manifest::Message,
     settle::Next,
 };
 use crate::wire::End;

@@ -22,6 +22,7 @@ mod known;
 mod links;
 mod listing;
 mod lone;
+mod manifest;
 mod migrate;
 mod names;
 mod open;

@@ -51,13 +51,23 @@ pub struct Decided {
 }
 
 /// A leg, as the escrow keeps it.
-#[record]
-#[derive(Clone, PartialEq, Eq, Debug)]
+#[derive(Clone, PartialEq, Eq, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Posting {
     pub leg: u32,
     pub ledger: Label,
     pub account: u64,
     pub amount: i64,
+}
+
+impl vatkeep_sdk::Data for Posting {
+    fn is_same(&self, copy: &Self) -> bool {
+        self == copy
+    }
+
+    /// A name is never read as a number. A record would find that out by reading each leg of every page back.
+    fn proves(&self, _: vatkeep_sdk::__private::Claim) -> bool {
+        true
+    }
 }
 
 #[record]
@@ -97,11 +107,13 @@ impl Escrow {
         has_attempts: bool,
     ) -> Result<Page<Decided, Cursor>> {
         let (start, mut near) = (self.outcomes.start(after, filter)?, Near::default());
+        let limit = limit.or(Some(SLICE_ROWS));
+        vatkeep_sdk::declare_items(crate::page_rows(limit).min((self.outcomes.feed.last() - start) as usize));
         let page = self.outcomes.feed.page_of(
             &self.outcomes,
             self.outcomes.from(start + 1),
             start,
-            limit.or(Some(SLICE_ROWS)),
+            limit,
             |number, (settlement, Stamp { 0: at, .. }), rows| {
                 if Some(at) < filter.since {
                     return true;

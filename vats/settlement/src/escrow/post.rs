@@ -10,8 +10,9 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Escrow,
     attempt::{Event, Owed, Stage, Try},
-    flight::{Message, Sent},
+    flight::Sent,
     links::{Flow, Link, unavailable},
+    manifest::Message,
     round::{InHand, Round},
     seal::Secret,
 };

@@ -29,7 +29,7 @@ impl Escrow {
 
     /// Leaves out those that have finished.
     pub(super) fn take_up(&self, mut numbers: Vec<u64>) -> Round {
-        numbers.sort_unstable();
+        numbers.sort();
         numbers.dedup();
         let (mut round, mut near) = (Round::with_capacity(numbers.len()), Near::default());
         numbers.into_iter().for_each(|number| _ = self.add_open(number, &mut near, &mut round));

@@ -7,7 +7,7 @@
 //! rare         when, reason, bar and timeline, packed, if it has any
 //!
 //! terms entry  ID, terms, count of legs, timeout, count of parts, and where the terms have each part's ledger
-//! ends entry   flags, state, seat, [stage and duties of each part], applied, [witnessed], [rare]
+//! ends entry   flags, state, what it has, [seat], [stage and duties of each part], applied, [witnessed], [rare]
 //! ```
 //!
 //! Counts are LEB128, and bytes and text begin with their length.
@@ -27,7 +27,7 @@ use crate::{
     Cause,
     cause::Reason,
     id::Id,
-    packing::{Fixed, Reader, append, pack, put_bytes, put_count, put_number, unpack},
+    packing::{Fixed, Reader, append, pack, put_bytes, put_count, put_number, put_step, unpack},
     wire::{End, Owner},
 };
 
@@ -54,6 +54,10 @@ const UUID: u8 = 32;
 const DUE: u8 = 64;
 const ITEM: u8 = 128;
 
+// Of what an entry has.
+const SEAT: u8 = 1;
+const MEMOS: u8 = 2;
+
 const DONE: u8 = Stage::Done as u8;
 
 type Rare = (Option<u64>, Option<Box<Reason>>, Option<Bar<Box<Reason>, Box<Owner>>>, Vec<Delay>);
@@ -67,6 +71,10 @@ pub(super) struct Origin {
 
 pub(super) fn is_unfinished(ends_entry: &[u8]) -> bool {
     ends_entry.get(1).is_some_and(|state| state & FINISHED == 0)
+}
+
+pub(super) fn has_memos(ends_entry: &[u8]) -> bool {
+    ends_entry.get(2).is_some_and(|has| has & MEMOS != 0)
 }
 
 #[inline(always)]
@@ -227,12 +235,13 @@ impl Try {
         }
     }
 
-    /// Whether its entries would have all of it. They lack what waits to be sent.
+    /// Whether its entries would have all of it.
     pub fn fits_entries(&self, origin: Origin) -> bool {
-        !self.has_when
-            && self.begun == origin.begun
-            && self.sealed.is_empty()
-            && self.parcels.iter().all(|it| it.memo.is_empty())
+        !self.has_when && self.begun == origin.begun && self.sealed.is_empty()
+    }
+
+    pub fn memo_bytes(&self) -> usize {
+        self.parcels.iter().map(|it| it.memo.len()).sum()
     }
 
     /// Only for a try that has just begun.
@@ -251,20 +260,16 @@ impl Try {
     pub fn put_ends_entry(&self, row: &mut Vec<u8>, origin: Origin) {
         let is_finished = self.is_finished();
         row.extend_from_slice(&self.flags_and_state(is_finished));
-        if self.has_reply {
-            row.push(self.seat.is_some().into());
-            self.seat.inspect(|seat| seat.put(row));
-        }
+        row.push(u8::from(self.seat.is_some()) * SEAT + u8::from(self.memo_bytes() > 0) * MEMOS);
+        self.seat.inspect(|seat| seat.put(row));
         if !is_finished {
             self.parts().iter().for_each(|it| row.push(it.to_byte()));
         }
         put_count(row, self.applied.len());
         for at in &self.applied {
-            // Zero stays short, and so does a time from a clock that is behind.
-            let ms = at.0.wrapping_sub(origin.submitted.0) as i64;
             row.push((at.0 != 0).into());
             if at.0 != 0 {
-                put_number(row, (ms << 1 ^ ms >> 63) as u64);
+                put_step(row, &mut { origin.submitted.0 }, at.0);
             }
         }
         self.put_rare(row, false);
@@ -274,29 +279,28 @@ impl Try {
     pub fn from_entries(
         (row, entry): (&Rc<Bytes>, Range<usize>),
         ends: &[u8],
-        note: &[u8],
+        (note, memos): (&[u8], &[u8]),
         (first, origin): (u64, Origin),
     ) -> Self {
-        let stored_bytes = entry.len() + ends.len() + note.len();
+        let stored_bytes = entry.len() + ends.len() + note.len() + memos.len();
+        let mut memos = Reader::new(memos, 0..memos.len());
         let (mut fixed, mut from) = (Reader::new(row, entry), Reader::new(ends, 0..ends.len()));
         let both @ [flags, state] = from.array();
         let id = id_of(state, &row[fixed.range()]);
         let (terms, leg_count) = (fixed.range(), fixed.count() as u32);
         let due = Some(origin.begun.wrapping_add(fixed.number())).filter(|_| state & DUE != 0);
-        let seat = (flags & HAS_REPLY != 0 && from.byte() != 0).then(|| Seat::read(&mut from));
+        let seat = (from.byte() & SEAT != 0).then(|| Seat::read(&mut from));
         let count = fixed.count();
         let (mut parts, mut parcels) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for _ in 0..count {
             parts.push(Part::from_byte(if state & FINISHED != 0 { DONE } else { from.byte() }));
             let start = terms.start + fixed.count();
-            parcels.push(Parcel { name: start..start + fixed.count(), memo: Bytes::new() });
+            let memo = if memos.is_at_end() { Bytes::new() } else { memos.bytes() };
+            parcels.push(Parcel { name: start..start + fixed.count(), memo });
         }
         let applied = Vec::from_iter((0..from.count()).map(|_| match from.byte() {
             0 => Time(0),
-            _ => {
-                let ms = from.number();
-                Time(origin.submitted.0.wrapping_add(ms >> 1 ^ (ms & 1).wrapping_neg()))
-            }
+            _ => Time(from.step(&mut { origin.submitted.0 })),
         }));
         let witnessed = (flags & WITNESSED != 0).then(|| unpack(&ends[from.range()]));
         let mut rare = from.packed_or_default();

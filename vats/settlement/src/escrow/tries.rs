@@ -17,6 +17,7 @@ use crate::{layout::is_apart, runs::are_in_one_block};
 const LEAST_BATCH: usize = 4;
 /// Of a try in a batch, so that no look-up reads much more than 100 KiB.
 const MOST_BYTES: usize = 768;
+const MOST_MEMO_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Home {
@@ -44,6 +45,8 @@ pub(super) struct Tries {
     pub ends: Map<u64, Bytes>,
     #[map(name = "batch_notes")]
     pub notes: Map<u64, Bytes>,
+    #[map(name = "batch_memos")]
+    pub memos: Map<u64, Bytes>,
 }
 
 impl Tries {
@@ -141,7 +144,8 @@ impl Tries {
         let (is_few, mut first) = (tries.len() < LEAST_BATCH, None);
         for InHand { number, attempt } in &mut *tries {
             let fits = attempt.fits_entries(origin)
-                && attempt.terms.packed().len() + attempt.note.len() <= MOST_BYTES;
+                && attempt.terms.packed().len() + attempt.note.len() <= MOST_BYTES
+                && attempt.memo_bytes() <= MOST_MEMO_BYTES;
             attempt.home = Home::Apart;
             if is_gone(attempt) {
                 continue;
