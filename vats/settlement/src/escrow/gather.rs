@@ -17,10 +17,14 @@ use super::{
 
 /// How long a link that has taken a reserve is believed to have room. Then a try goes alone to each ledger.
 const TRUST: Duration = Duration::from_millis(60);
-/// What one crank sends to each two ledgers at most, unless it is one try. It takes a ledger about a millisecond.
-const MOST_LEGS: usize = 256;
+/// What one message has at most, unless it is one try. It takes a ledger about a millisecond.
+const MOST_LEGS: usize = 200;
 const MOST_BYTES: usize = 128 << 10;
-const MOST_SHARES: usize = 4;
+/// A flight may have so many times that, if it is spread over enough ledgers.
+const MOST_MESSAGES: usize = 5;
+/// What a ledger stores for a line, but for its reference.
+const LINE_BYTES: usize = 64;
+const LEDGER_PLACES: usize = 61;
 /// With so many, a shared message would save less than it costs to store and read them again.
 const TRIES_PER_LEDGER: usize = 10;
 
@@ -38,12 +42,12 @@ pub(super) struct Gathering {
     has_more: bool,
 }
 
-fn ledger_bit(name: &[u8]) -> u64 {
-    1 << (hash_of(name) % 61)
+fn ledger_place(name: &[u8]) -> usize {
+    hash_of(name) as usize % LEDGER_PLACES
 }
 
 fn ledger_bits(attempt: &Try) -> u64 {
-    (0..attempt.parts().len()).fold(0, |bits, part| bits | ledger_bit(attempt.ledger_bytes(part)))
+    (0..attempt.parts().len()).fold(0, |bits, part| bits | 1 << ledger_place(attempt.ledger_bytes(part)))
 }
 
 /// Fills a round up to what one crank may send.
@@ -54,39 +58,60 @@ pub(super) struct Load {
     weight: Weight,
 }
 
-pub(super) struct Weight {
-    legs: usize,
-    bytes: usize,
-    /// How many ledgers' worth it may have. The tries of a flight may have more in all, if they are spread over many.
-    most_shares: usize,
-    ledgers: u64,
+/// What a round is for, and so how much it may have.
+#[derive(Default)]
+enum Purpose {
+    #[default]
+    Slice,
+    /// With how many legs it has at each ledger. Names may share a place.
+    Flight(Box<[u16; LEDGER_PLACES]>),
+    /// A full disk may have refused its ends. So their lines must be few enough for that, references and all.
+    Drain,
 }
 
-impl Default for Weight {
-    fn default() -> Self {
-        Self { legs: 0, bytes: 0, most_shares: 1, ledgers: 0 }
-    }
+#[derive(Default)]
+pub(super) struct Weight {
+    purpose: Purpose,
+    legs: usize,
+    bytes: usize,
 }
 
 impl Weight {
     pub fn of_flight() -> Self {
-        Self { most_shares: MOST_SHARES, ..Self::default() }
+        Self { purpose: Purpose::Flight(Box::new([0; _])), ..Self::default() }
     }
 
     /// Returns false if it is now too much. A try that has finished still counts a little.
     pub fn add(&mut self, next: Option<&Try>) -> bool {
-        let (legs, bytes) = next
-            .map_or((1, 0), |it| (it.leg_count as usize, it.memo_bytes() + it.parcels.len() * it.note.len()));
-        (self.legs, self.bytes) = (self.legs + legs, self.bytes + bytes);
-        if (self.ledgers.count_ones() as usize) < 2 * self.most_shares {
-            self.ledgers |= next.map_or(0, ledger_bits);
+        let (is_first, mut legs) = (self.legs == 0, next.map_or(1, |it| it.leg_count as usize));
+        self.bytes += next.map_or(0, |it| it.memo_bytes() + it.parcels.len() * it.note.len());
+        let (mut times, mut has_room) = (1, true);
+        match (&mut self.purpose, next) {
+            (Purpose::Flight(shares), _) => {
+                times = MOST_MESSAGES;
+                for (attempt, part) in
+                    next.iter().flat_map(|it| (0..it.parcels.len()).map(move |part| (it, part)))
+                {
+                    let share = &mut shares[ledger_place(attempt.ledger_bytes(part))];
+                    *share = share.saturating_add(legs.div_ceil(attempt.parcels.len()) as u16);
+                    has_room &= usize::from(*share) <= MOST_LEGS;
+                }
+            }
+            (Purpose::Drain, Some(attempt)) => {
+                legs += legs * attempt.terms.reference.as_ref().map_or(0, String::len) / LINE_BYTES;
+            }
+            _ => {}
         }
-        let shares = (self.ledgers.count_ones() as usize / 2).clamp(1, self.most_shares);
-        self.legs == legs || self.legs <= shares * MOST_LEGS && self.bytes <= shares * MOST_BYTES
+        self.legs += legs;
+        is_first || has_room && self.legs <= times * MOST_LEGS && self.bytes <= times * MOST_BYTES
     }
 }
 
 impl Load {
+    pub fn for_draining() -> Self {
+        Self { weight: Weight { purpose: Purpose::Drain, ..Weight::default() }, ..Self::default() }
+    }
+
     /// Returns false if it does not fit.
     pub fn add(&mut self, escrow: &Escrow, number: u64) -> bool {
         let count = self.round.len();
@@ -186,7 +211,7 @@ impl Escrow {
     pub(super) fn flush(&mut self, this: Ref<Self>) -> Option<Flight> {
         let (mut load, mut is_empty) = (Load { weight: Weight::of_flight(), ..Load::default() }, true);
         while is_empty && let Some((first, count)) = self.queue.take_run() {
-            declare_items((count as usize).min(MOST_SHARES * MOST_LEGS / 2));
+            declare_items((count as usize).min(MOST_MESSAGES * MOST_LEGS / 2));
             if let Some(taken) = (0..count).find(|nth| !load.add(self, first + u64::from(*nth))) {
                 self.queue.keep_run(first + u64::from(taken), count - taken);
                 Courier::spawn(this, Task::Flush);

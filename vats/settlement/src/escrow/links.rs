@@ -229,7 +229,7 @@ impl Escrow {
         if !matches!(link.flow, Flow::Draining if self.is_ready(&link)) && link.flow != Flow::Unmet {
             return None;
         }
-        let mut load = Load::default();
+        let mut load = Load::for_draining();
         let taken: Vec<_> =
             self.links.owed_after(ledger, 0).take_while(|number| load.add(self, *number)).collect();
         vatkeep_sdk::declare_items(load.round.len() as _);

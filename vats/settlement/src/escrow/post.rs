@@ -5,6 +5,7 @@ use std::{
     rc::Rc,
 };
 
+use serde::Serialize;
 use vatkeep_sdk::prelude::*;
 
 use super::{
@@ -17,10 +18,10 @@ use super::{
     seal::Secret,
 };
 use crate::{
-    Side,
+    id::Id,
     ledger::DoorCalls,
-    packing::append,
-    wire::{End, Item, Owner, Share},
+    packing::{append, pack, unpack},
+    wire::{End, Item, ItemOf, Move, Owner, Share},
 };
 
 /// Whether just one account pays, or receives, in a currency.
@@ -59,24 +60,44 @@ impl Try {
     }
 
     pub fn share(&self, part: usize, outline: &Outline) -> Share {
+        unpack(&pack(&self.lend_share(part, outline)))
+    }
+
+    #[inline(always)]
+    fn lend_share<'a>(&'a self, part: usize, outline: &'a Outline) -> LentShare<'a> {
         let part = &self.terms.parts[part];
         let side = |receives: bool| match outline.sides[part.currency][usize::from(receives)] {
             Sole::One(other, account) if part.moves.iter().any(|it| (it.amount < 0) == receives) => {
-                Some(Side { ledger: self.terms.parts[other].name().clone(), account })
+                Some((self.terms.parts[other].name().as_str(), account))
             }
             _ => None,
         };
-        Share {
-            id: self.id.clone(),
-            moves: part.moves.clone(),
+        LentShare {
+            id: &self.id,
+            moves: &part.moves,
             leg_count: self.leg_count,
-            named: part.named.clone(),
+            named: part.named.as_deref(),
             payer: side(false),
             payee: side(true),
-            reference: self.terms.reference.clone(),
-            sealed: if part.keeps_terms { outline.sealed.clone() } else { Bytes::new() },
+            reference: self.terms.reference.as_deref(),
+            sealed: if part.keeps_terms { &outline.sealed } else { &[] },
         }
     }
+}
+
+/// It is packed as a [`Share`] is.
+#[derive(Serialize)]
+struct LentShare<'a> {
+    #[serde(with = "crate::id::Packed")]
+    id: &'a Id,
+    moves: &'a [Move],
+    leg_count: u32,
+    named: Option<&'a str>,
+    payer: Option<(&'a str, u64)>,
+    payee: Option<(&'a str, u64)>,
+    reference: Option<&'a str>,
+    #[serde(with = "serde_bytes")]
+    sealed: &'a [u8],
 }
 
 /// A message that is being put together.
@@ -202,30 +223,39 @@ impl Escrow {
                     continue;
                 }
                 let secret = &*secret.get_or_insert_with(|| self.secret());
-                let mut share =
-                    || attempt.share(part, outline.get_or_insert_with(|| attempt.outline(number, secret)));
-                let item = match owed {
+                let needs_share = matches!(owed, Owed::Reserve { .. } | Owed::End { with_share: true, .. });
+                let share = needs_share.then(|| {
+                    attempt.lend_share(part, outline.get_or_insert_with(|| attempt.outline(number, secret)))
+                });
+                let bytes = &mut batch.bytes;
+                match owed {
                     Owed::Reserve { is_firm } => {
+                        let (share, may_wait) = (share.expect("it needs one"), attempt.may_wait);
                         let timeout_ms = (!attempt.has_when).then_some(attempt.terms.timeout_ms);
-                        Item::Reserve {
-                            may_wait: attempt.may_wait,
-                            number,
-                            share: share(),
-                            timeout_ms,
-                            is_firm,
-                            memo: &parcel.memo,
-                        }
+                        append(
+                            bytes,
+                            &ItemOf::Reserve {
+                                may_wait,
+                                number,
+                                share,
+                                timeout_ms,
+                                is_firm,
+                                memo: &parcel.memo,
+                            },
+                        );
                     }
                     Owed::Mark => {
                         batch.late_refund.get_or_insert(number);
                         let (tag, share) = (secret.mark(number), Some(attempt.mark()));
-                        Item::End { number: number + 1, end: End::Refunded, tag, share, note: &[] }
+                        append(
+                            bytes,
+                            &Item::End { number: number + 1, end: End::Refunded, tag, share, note: &[] },
+                        );
                     }
                     Owed::End { end, with_share } => {
-                        let share = with_share.then(share);
-                        batch.late_refund = batch.late_refund.or(share.as_ref().map(|_| number));
+                        batch.late_refund = batch.late_refund.or(with_share.then_some(number));
                         let tag = *tag.get_or_insert_with(|| secret.tag(number, end));
-                        Item::End { number, end, tag, share, note: &attempt.note }
+                        append(bytes, &ItemOf::End { number, end, tag, share, note: &attempt.note });
                     }
                     Owed::Recall => {
                         let terms = recalls.get_or_insert_with(|| self.terms_by_ledger(attempt))
@@ -233,10 +263,17 @@ impl Escrow {
                             .clone();
                         let owner =
                             Owner::clone(attempt.owner().expect("a try with no owner owes no recall"));
-                        Item::Recall { owner, id: attempt.id.clone(), leg_count: attempt.leg_count, terms }
+                        append(
+                            bytes,
+                            &Item::Recall {
+                                owner,
+                                id: attempt.id.clone(),
+                                leg_count: attempt.leg_count,
+                                terms,
+                            },
+                        );
                     }
-                };
-                append(&mut batch.bytes, &item);
+                }
                 let due = attempt.due.map(Moment).filter(|_| matches!(owed, Owed::Reserve { .. }));
                 batch.expires = batch.expires.zip(due).map(|(latest, due)| latest.max(due));
             }
