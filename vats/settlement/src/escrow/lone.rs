@@ -30,17 +30,17 @@ impl Lone {
 }
 
 impl Escrow {
-    /// It `is_agreed` if every ledger has answered, with no objection.
+    /// It has the answers that `agreed`, if every ledger has answered with no objection.
     pub(super) fn land_lone(
         &mut self,
         this: Ref<Self>,
         lone: Lone,
         answers: &[Promise<()>],
-        is_agreed: bool,
+        agreed: Option<&[Option<Bytes>]>,
     ) -> Next {
         let number = lone.number;
         let is_usual =
-            is_agreed && self.recovery.is_current(lone.history) && self.recovery.may_decide(number);
+            agreed.is_some() && self.recovery.is_current(lone.history) && self.recovery.may_decide(number);
         let mut round = Vec::with_capacity(1);
         if is_usual {
             self.add_open(number, &mut Default::default(), &mut round);
@@ -51,10 +51,9 @@ impl Escrow {
             return self.land_alone(this, number, &self.flight_of(lone, answers));
         };
         let now = Moment::now();
-        for (part, answer) in answers.iter().enumerate() {
+        for (part, answer) in agreed.into_iter().flatten().enumerate() {
             if attempt.end() == Some(End::Committed)
-                && let Some(Ok((_, Some(times)))) =
-                    answer.cast().settled().map(|it| crate::wire::read_answer(it, 1))
+                && let Ok((_, Some(times))) = crate::wire::read_answer(Ok(answer.clone()), 1)
             {
                 attempt.note_applied(part, times.of(0));
             }

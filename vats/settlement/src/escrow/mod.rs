@@ -241,8 +241,11 @@ impl Escrow {
         id: String,
     ) -> Result<Eventual<Status>> {
         let packed = Vec::from_iter(answers.iter().map(|it| it.cast::<Option<Bytes>>()));
-        let is_agreed = matches!(timeout_at(lone.until, try_join_all(&packed)).await, Ok(Ok(all)) if !all.iter().flatten().any(|it| crate::wire::has_objections(it)));
-        this.update(|escrow| escrow.land_lone(this, lone, &answers, is_agreed)).take(this, id, None).await
+        let all = timeout_at(lone.until, try_join_all(&packed)).await.ok().and_then(Result::ok);
+        let agreed = all.filter(|all| !all.iter().flatten().any(|it| crate::wire::has_objections(it)));
+        this.update(|escrow| escrow.land_lone(this, lone, &answers, agreed.as_deref()))
+            .take(this, id, None)
+            .await
     }
 
     /// The same, once a ledger has objected or been slow.

@@ -34,7 +34,7 @@ const A_SWAP: [(&str, u64); 5] =
 
 /// The same for one of 50 that come together.
 const A_SWAP_AMONG_MANY: [(&str, u64); 5] =
-    [("cranks", 2), ("fuel", 138_676), ("look-ups", 120), ("logged rows", 24), ("logged bytes", 1931)];
+    [("cranks", 1), ("fuel", 81_012), ("look-ups", 54), ("logged rows", 7), ("logged bytes", 1035)];
 
 #[test]
 fn a_swap_costs_no_more_than_it_did() {
