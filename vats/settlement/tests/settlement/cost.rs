@@ -108,6 +108,7 @@ fn the_repeat_of_a_large_settlement_costs_its_ledger_few_look_ups_for_each_leg()
 
 #[test]
 fn a_page_of_settlements_is_a_walk_with_few_look_ups() {
+    Layout::Usual.choose();
     let (world, charged) = (World::new(), Rc::new(Cell::new(0)));
     let shared = charged.clone();
     let counted = move |delivery: Delivery<'_>, host: &mut dyn Host| {

@@ -171,7 +171,7 @@ fn a_prune_may_end_at_any_outcome() {
     let page = |after, limit| market.escrow.outcomes(after, Some(limit), None).wait();
     let (all, mut cursor, mut pruned) = (page(None, 1000).unwrap().rows, None, 0);
     for count in [1, 7, 119, 1, 100, 73] {
-        let earlier = std::mem::replace(&mut cursor, None::<Cursor>);
+        let earlier: Option<Cursor> = cursor.take();
         cursor = page(earlier.clone(), count).unwrap().next;
         while !market.escrow.prune(cursor.as_ref().unwrap()).wait().unwrap().done {}
         pruned += count;
