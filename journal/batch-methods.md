@@ -41,6 +41,9 @@ The last is many small changes, which were not timed apart. By the profile befor
 | The canonical form went through a general CBOR decoder | About 4% | Shortest heads are copied |
 | Waiters were in two B-trees | About 3% | Queues, from which most leave at the front |
 
+**Tried, with no gain:** remembering, while a batch is joined, which URLs had been probed and which target fitted ([the patch](alternatives/probed-urls.patch)). In six runs side by side it took 6.3 to 7.4 µs, against 6.1 to 8.0 without.
+So those look-ups are not what costs, though they are most of the count.
+
 ## What was left
 
 - **Packed arguments and answers** were not built. In a saturated `bench settle` with batches, all CBOR that the escrow and the ledgers read through the SDK's quick path is 1.1% of the kernels' CPU, all that they write 1.0%,
@@ -49,4 +52,4 @@ The last is many small changes, which were not timed apart. By the profile befor
 - **A key is still a row in random order,** logged as it opens and as it ends. With its look-up and its checkpoints, that is about an eighth of `bench door` on a new store, and will be more on an old one.
   A hash that begins with the time in a dated key would put them in order. It needs a second look-up for as long as any key from before the upgrade is open, and nothing counts those.
 - **Calls from vats and peers are not joined.** They can send a list themselves.
-- The roofline is about 2 µs a call: 200 bytes of JSON each way, two keyed hashes, and two random touches. The rest is some forty look-ups in small tables, none over 2%, as a request's URLs are probed on arrival, probed again in its turn and then read.
+- The roofline is about 2 µs a call: 200 bytes of JSON each way, two keyed hashes, and two random touches. The best runs took 6.1. No function has over 6% of that.

@@ -356,9 +356,9 @@ impl ClientStep<'_> {
     pub(crate) fn take_request(&mut self) -> Step {
         let (queue, mut vat) = (std::mem::take(&mut self.clients.door.queue), None);
         // Its rows were at hand when it came, but it may have waited long since.
-        let needs =
-            |head: &&Box<Waiting>| self.is_at_hand(Source::Clients, |step| vat = step.need_request(head));
-        let head = queue.values().next().filter(needs).map(|head| (head.stream, head.since_us));
+        let needs = |head: &&Waiting| self.is_at_hand(Source::Clients, |step| vat = step.need_request(head));
+        let head =
+            queue.values().next().map(|head| &**head).filter(needs).map(|head| (head.stream, head.since_us));
         self.clients.door.queue = queue;
         let Some((stream, since_us)) = head else { return self.waits.step(Source::Clients, false) };
         let is_slow = since_us + SLOW_US <= self.clock.now.steady_us;

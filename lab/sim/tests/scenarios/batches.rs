@@ -129,6 +129,7 @@ fn each_item_runs_once_and_in_order_through_power_losses_failovers_and_cold_rows
         }
         joined += till.check();
         let kernel = till.vat.kernel;
+        assert_eq!(till.world.reads_waited_for(kernel), [0u8; 0], "seed {seed}");
         till.world.assert_tables_agree();
         assert_eq!(till.world.status(kernel).unwrap().rows.open_promises, 0);
     }
