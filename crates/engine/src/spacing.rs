@@ -27,6 +27,8 @@ const MOST_UNASKED_SPARE_US: u64 = 40_000;
 /// Nor is a wait any use to a thread that is short of time. So from the first of these loads to the second, its gap grows to so
 /// much for each peer that a group writes to, and for the group's own sync.
 const SHORT_OF_TIME_PERCENT: (u64, u64) = (88, 98);
+/// It grows sooner, by these, for as long as it is within a settlement's two round trips to a peer.
+const BUSY_PERCENT: (u64, u64) = (70, 95);
 const BUSY_GAP_PER_PEER_US: u64 = 1000;
 const MOST_BUSY_GAP_US: u64 = 12_000;
 /// A gap is worth this much at most for each input of the last group, so it shrinks again if it gathers little.
@@ -95,9 +97,10 @@ impl Spacing {
     }
 
     fn busy_gap_us(&self) -> u64 {
-        let (least, most) = SHORT_OF_TIME_PERCENT;
         let widest_us = MOST_BUSY_GAP_US.min((self.last_peers + 1) * BUSY_GAP_PER_PEER_US);
-        widest_us * (self.load_percent.clamp(least, most) - least) / (most - least)
+        let gap_us =
+            |(least, most)| widest_us * (self.load_percent.clamp(least, most) - least) / (most - least);
+        gap_us(BUSY_PERCENT).min(2 * self.peer_round_trip_us).max(gap_us(SHORT_OF_TIME_PERCENT))
     }
 
     pub fn note_load(&mut self, percent: u64) {
@@ -228,6 +231,19 @@ mod tests {
         };
         assert_eq!([gap_us(None, 70, 11), gap_us(None, 100, 2)], [SYNCS_PER_GAP * SYNC_US, 3000]);
         assert_eq!([gap_us(None, 100, 50), gap_us(Some(10_000), 100, 50)], [MOST_BUSY_GAP_US, 2000]);
+    }
+
+    #[test]
+    fn a_busy_thread_that_keeps_up_spaces_its_groups_only_if_its_peers_are_some_way_off() {
+        let gap_ms = |round_trip_us| {
+            let seal = |spacing: &mut Spacing| {
+                spacing.inputs.0 = 500;
+                spacing.note_load(85);
+                (0..11).for_each(|_| spacing.note_batch(Some(round_trip_us)));
+            };
+            (gaps_with_us(&mut Spacing::new(false, None), SYNC_US, seal)[99] as f64 / 1000.0).round()
+        };
+        assert_eq!([200, 2000, 8000].map(gap_ms), [1.0, 4.0, 7.0]);
     }
 
     #[test]
