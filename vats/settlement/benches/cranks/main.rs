@@ -1,6 +1,8 @@
 //! The time and fuel of each crank of a swap, host calls included: `cargo bench -p vatkeep-settlement`.
 //! `ESCROW_WASM` and `LEDGER_WASM` name other builds to measure. After `--`, a number of legs and how many come
-//! together measure only that.
+//! together measure only that. `ledger`, and any sizes of messages, measures a leg at a ledger alone.
+
+mod alone;
 
 use std::{cell::RefCell, collections::BTreeMap, env, fs, rc::Rc, time::Instant};
 
@@ -46,6 +48,11 @@ impl Vm for Timed {
     }
 }
 
+fn timed_world(samples: &Samples) -> World {
+    let (compiler, shared) = (Compiler::new(None).unwrap(), samples.clone());
+    World::new().with_vm(move || Box::new(Timed(Sandbox::new(compiler.clone()), shared.clone())))
+}
+
 /// Looks random, as a client's does.
 fn uuid(number: u64) -> String {
     let digits =
@@ -60,8 +67,7 @@ fn measure(
     escrow: impl Program,
     ledger: impl Program + Clone,
 ) {
-    let (compiler, shared) = (Compiler::new(None).unwrap(), samples.clone());
-    let world = World::new().with_vm(move || Box::new(Timed(Sandbox::new(compiler.clone()), shared.clone())));
+    let world = timed_world(samples);
     let [hub, east, west] = world.kernels();
     let escrow = world.deploy::<Escrow>(hub, "escrow", escrow, ());
     let ledgers = [east, west].map(|kernel| world.deploy::<Ledger>(kernel, "ledger", ledger.clone(), ()));
@@ -109,7 +115,12 @@ fn main() {
     let samples = Samples::default();
     let [escrow, ledger] = [("ESCROW_WASM", vatkeep_vats::ESCROW), ("LEDGER_WASM", vatkeep_vats::LEDGER)]
         .map(|(variable, built)| env::var(variable).map_or(built.to_vec(), |path| fs::read(path).unwrap()));
-    if let [legs, together] = Vec::from_iter(env::args().filter_map(|argument| argument.parse().ok()))[..] {
+    let numbers = Vec::from_iter(env::args().filter_map(|argument| argument.parse().ok()));
+    if env::args().any(|argument| argument == "ledger") {
+        let sizes = if numbers.is_empty() { vec![1, 2, 3, 8, 100] } else { numbers };
+        return sizes.into_iter().for_each(|together| alone::measure(&samples, together, &ledger));
+    }
+    if let [legs, together] = numbers[..] {
         return measure("WebAssembly", &samples, (legs, together), &escrow[..], &ledger[..]);
     }
     for shape in [(2, 1), (2, 32), (100, 32), (1000, 32)] {
