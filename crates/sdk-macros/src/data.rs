@@ -161,8 +161,7 @@ fn proof(whole: &Container<'_>, compact: bool) -> Option<TokenStream> {
     // `compact` renames its struct.
     let known =
         ["rename", "crate", "default", "deny_unknown_fields", "expecting", "rename_all", "transparent"];
-    if !whole.generics.params.is_empty() || !says_only(&whole.original.attrs, &known[usize::from(!compact)..])
-    {
+    if !says_only(&whole.original.attrs, &known[usize::from(!compact)..]) {
         return None;
     }
     // Its fields could not be borrowed.

@@ -200,6 +200,11 @@ impl World {
         self.network().skew_clock(kernel, skew_ms);
     }
 
+    /// While a running kernel's disk is full, it takes no new work, and only finishes what has begun.
+    pub fn set_disk_full(&self, kernel: Kernel, is_full: bool) {
+        self.network().running(kernel).set_space_low(is_full);
+    }
+
     /// Crashes a kernel, and has it start next on another machine, which cannot tell how long it was down.
     pub fn change_machine(&self, kernel: Kernel) {
         self.network().change_machine(kernel);

@@ -51,7 +51,7 @@ pub fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
     postcard::from_bytes(bytes).expect("this vat packed it")
 }
 
-/// This and the next two write what `append` would.
+/// This and the next three write what `append` would.
 #[inline(always)]
 pub fn put_number(row: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
@@ -59,6 +59,11 @@ pub fn put_number(row: &mut Vec<u8>, mut number: u64) {
         number >>= 7;
     }
     row.push(number as u8);
+}
+
+#[inline(always)]
+pub fn put_amount(row: &mut Vec<u8>, amount: i64) {
+    put_number(row, (amount << 1 ^ amount >> 63).cast_unsigned());
 }
 
 #[inline(always)]

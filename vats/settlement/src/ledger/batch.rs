@@ -9,7 +9,7 @@ use super::{
     share::PackedShare,
 };
 use crate::{
-    packing::{append, unpack},
+    packing::{Reader, append, put_amount, put_number},
     resync::Dated,
     wire::End,
 };
@@ -106,7 +106,8 @@ impl Batch {
             &((number - *first) | ((entries.len() as u64) << 32)).to_le_bytes()[..SLOT_BYTES],
         );
         entries.extend_from_slice(share.bytes());
-        append(entries, &(first_hold - *base, group.map(|group| first_hold - group)));
+        put_number(entries, first_hold - *base);
+        put_number(entries, group.map_or(0, |group| first_hold - group + 1));
         self.len() - 1
     }
 
@@ -114,8 +115,16 @@ impl Batch {
         assert!(self.is_held(nth), "a try ends once");
         let Ended { end, tag, at, dated, .. } = *ended;
         let after = at.0.wrapping_sub(self.shares.since.0).cast_signed();
-        let record: EndRecord = (nth as u8, end, tag, after, dated.map(|it| (it, it.is_exact)));
-        append(&mut self.ends.records, &record);
+        let records = &mut self.ends.records;
+        if let (End::Committed, Some(tag), None) = (end, tag, dated) {
+            // The same bytes, sooner.
+            records.extend_from_slice(&[nth as u8, 0, 1]);
+            records.extend_from_slice(&tag);
+            put_amount(records, after);
+            records.push(0);
+        } else {
+            append(records, &(nth as u8, end, tag, after, dated.map(|it| (it, it.is_exact))));
+        }
         (self.ends.ended, self.ends.latest) = (self.ends.ended | 1 << nth, self.ends.latest.max(at));
     }
 
@@ -131,8 +140,8 @@ impl Batch {
     pub fn hold(&self, nth: usize) -> Held {
         let (mut entry, Shares { since, first_hold, mandate, .. }) = (self.entry(nth), &self.shares);
         let share = PackedShare::take_stored(&mut entry);
-        let (offset, group): (u64, Option<u64>) = unpack(entry);
-        let first = first_hold + offset;
+        let mut rest = Reader::new(entry, 0..entry.len());
+        let (first, group) = (first_hold + rest.number(), rest.number().checked_sub(1));
         Held {
             share,
             since: *since,
@@ -188,6 +197,8 @@ pub(super) struct Tip {
     /// Every open batch after this number is listed.
     pub unlisted: u64,
     listed: Bytes,
+    /// No try after this one is held apart. A message of one reserve does not keep that up to date, but clears it.
+    pub last_apart: Option<u64>,
 }
 
 fn last_of(listed: &[u8; LISTED_BYTES]) -> u64 {

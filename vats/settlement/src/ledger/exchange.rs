@@ -9,20 +9,32 @@ use super::{
     share::{PackedShare, items},
     tries::Session,
 };
+use crate::party::Tie;
 use crate::wire::{End, ItemOf, Objection, Objections, Times};
 
 /// With fewer reserves in a message, rows apart are cheaper.
 pub(super) const FEWEST_BATCHED: usize = 3;
+const MANY_RESERVES: usize = 16;
 
 impl Ledger {
     pub(super) fn do_batch(
         &mut self,
+        tie: &Tie,
         connection: Connection,
         batch: &[u8],
     ) -> Result<(Objections, Option<Times>)> {
         let (items, mut session) = (items(batch)?, self.begin_session(connection));
-        session.reserves = Some(items.iter().filter(|it| matches!(it, ItemOf::Reserve { .. })).count());
+        let number_reserved =
+            |it: &ItemOf<_>| if let ItemOf::Reserve { number, .. } = it { Some(*number) } else { None };
+        session.reserves = Some(items.iter().filter_map(number_reserved).count());
         self.tries.begin_message();
+        if let Some(first) = items.iter().find_map(number_reserved) {
+            let may_have_tip = items.len() > 1 || session.connection.has_batches || session.batches(first);
+            self.tries.take_tip(session.connection.number, may_have_tip);
+            if session.reserves >= Some(MANY_RESERVES) {
+                self.tries.expect_many((session.connection.number, first));
+            }
+        }
         let holds = if items.len() > 1 { self.stage(session.connection.number, &items) } else { Vec::new() };
         let (mut holds, mut objections, mut times) = (holds.into_iter(), Objections::new(), None);
         for (place, item) in (0..).zip(items) {
@@ -48,7 +60,9 @@ impl Ledger {
         }
         self.accounts.write_staged();
         self.keys.write_staged();
-        self.tries.end_message();
+        if self.tries.end_message() && !session.connection.has_batches {
+            self.connections.update(tie, |it| it.has_batches = true);
+        }
         self.lines.close_run();
         self.end_session(&session);
         Ok((objections, times))
@@ -59,7 +73,7 @@ impl Ledger {
         let (mut accounts, mut keys) = (Vec::with_capacity(items.len()), Vec::new());
         let mut holds = Vec::new();
         vatkeep_sdk::declare_items(items.len());
-        self.tries.take_tip(connection);
+        self.tries.take_tip(connection, true);
         for item in items {
             let (share, needs_keys) = match item {
                 ItemOf::Reserve { share, .. } => (Some(share), true),

@@ -2,7 +2,7 @@
 //!
 //! A *pass* goes through every connection's tries that are apart, and then through their batches. A batch goes as a whole.
 
-use super::{Act, Ledger, TryName, keys::Key, share::PackedShare};
+use super::{Act, Ledger, TryName, keys::Key, lines::declare_lines, share::PackedShare};
 use crate::party::Role;
 
 /// The legs that one call deals with. A row counts for at least so many.
@@ -37,6 +37,7 @@ impl Ledger {
             };
             (self.swept, from) = if shares.is_empty() { (connection, 0) } else { (connection - 1, last) };
             room = room.saturating_sub(ROW_LEGS.max(shares.iter().map(|(_, share)| share.moves.len()).sum()));
+            declare_lines(shares.len() as u64);
             let has_keys = |(_, share): &(_, PackedShare)| self.retention.forget(&share.id, horizon);
             dated.extend(
                 shares.into_iter().filter(has_keys).map(|(number, share)| ((connection, number), share)),

@@ -6,13 +6,13 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Change, ConnectionNo, EscrowNo, Ledger,
-    share::{PackedShare, Shown},
+    share::{PackedShare, Shown, Unread},
     tries::Session,
 };
 use crate::{
     Side,
     feed::{Row, Stamp, Stamps},
-    packing::append,
+    packing::put_amount,
     wire::Move,
 };
 
@@ -45,6 +45,14 @@ pub(super) struct Lines {
     open: Option<(u64, Run)>,
 }
 
+/// Showing or pruning many lines is no hog's crank, and need not be run again on another thread.
+pub(super) fn declare_lines(count: u64) {
+    const LINES_PER_ITEM: u64 = 16;
+    if count >= LINES_PER_ITEM {
+        vatkeep_sdk::declare_items((count / LINES_PER_ITEM) as usize);
+    }
+}
+
 /// A committed try's lines, but for their balances.
 pub(super) fn changes_of(
     shown: Shown<'_>,
@@ -72,16 +80,14 @@ pub(super) fn changes_of(
 impl Run {
     fn lines_from(&self, from: u64, most: usize) -> Vec<Change> {
         const OWN: &str = "this vat packed it";
-        let (mut rest, mut number, mut lines) = (&self.tries[..], self.first, Vec::new());
-        while !rest.is_empty() && lines.len() < most {
-            let shown: Shown;
-            (shown, rest) = postcard::take_from_bytes(rest).expect(OWN);
+        let (mut rest, mut number, mut lines) = (Unread(&self.tries), self.first, Vec::new());
+        while !rest.0.is_empty() && lines.len() < most {
+            let shown = rest.shown().expect(OWN);
             let count = shown.moves.len() as u64;
             let mut changes =
                 (number + count > from).then(|| changes_of(shown, self.escrow, self.connection));
             for its in number..number + count {
-                let balance;
-                (balance, rest) = postcard::take_from_bytes(rest).expect(OWN);
+                let balance = rest.amount().expect(OWN);
                 let change = changes.as_mut().and_then(Iterator::next).filter(|_| its >= from);
                 lines.extend(change.map(|change| Change { balance, at: self.at, ..change }));
             }
@@ -108,7 +114,7 @@ impl Lines {
 
     /// For the next move of the try that has just been added to a run.
     pub fn add_balance(&mut self, balance: i64) {
-        append(&mut self.open.as_mut().expect("a run is open").1.tries, &balance);
+        put_amount(&mut self.open.as_mut().expect("a run is open").1.tries, balance);
     }
 }
 
@@ -163,7 +169,8 @@ impl Ledger {
             let (first, time) = (self.feed.last() + 1, self.take_line_time());
             let (escrow, connection) = (session.connection.escrow, session.connection.number);
             let at = self.feed.advance(time, 0);
-            self.lines.open = Some((0, Run { first, at, escrow, connection, tries: Bytes::new() }));
+            self.lines.open =
+                Some((0, Run { first, at, escrow, connection, tries: Vec::with_capacity(256).into() }));
         }
         let (last, run) = self.lines.open.as_mut().expect("a run is open");
         self.feed.advance(run.at.0, share.moves.len() as u64);

@@ -104,6 +104,7 @@ struct Hand {
     batches: Vec<InHand>,
     /// The newest of those that are new.
     growing: Option<usize>,
+    is_tip_changed: bool,
 }
 
 #[section]
@@ -228,8 +229,12 @@ impl Tries {
 
 /// Looking tries up.
 impl Tries {
-    pub fn is_held(&self, name: TryName) -> bool {
-        self.held.contains(&name) || self.with_held(name, |_, _| ()).is_some()
+    #[inline]
+    pub fn is_held(&self, name @ (connection, number): TryName) -> bool {
+        let tip = self.hand_of(connection).map(|hand| &hand.tip);
+        let may_be_apart = tip.and_then(|tip| tip.last_apart).is_none_or(|last| number <= last);
+        may_be_apart && self.held.contains(&name)
+            || tip.is_none_or(|tip| number <= tip.last) && self.with_held(name, |_, _| ()).is_some()
     }
 
     pub fn hold(&self, name: TryName) -> Option<Held> {
@@ -318,10 +323,10 @@ impl Tries {
         self.is_in_message = true;
     }
 
-    pub fn end_message(&mut self) {
+    /// Returns whether a batch may have changed.
+    pub fn end_message(&mut self) -> bool {
         self.is_in_message = false;
-        let Some(mut hand) = self.hand.take() else { return };
-        let mut is_changed = false;
+        let Some(mut hand) = self.hand.take() else { return false };
         for InHand { batch, stored } in
             hand.batches.iter().filter(|it| it.stored != Some(it.batch.ended_count()))
         {
@@ -336,24 +341,39 @@ impl Tries {
                 self.closed_batches.insert(&name, &batch.ends);
             }
             hand.tip.note(batch, stored.is_none());
-            is_changed = true;
+            hand.is_tip_changed = true;
         }
-        if is_changed {
+        if hand.is_tip_changed {
             self.tips.insert(&hand.connection, &hand.tip);
         }
+        hand.is_tip_changed
     }
 
     /// For a message that will need it.
-    pub fn take_tip(&mut self, connection: ConnectionNo) {
-        self.hand(connection);
+    pub fn take_tip(&mut self, connection: ConnectionNo, may_have_one: bool) {
+        if self.hand.is_none() {
+            let tip = may_have_one.then(|| self.tips.get(&connection)).flatten().unwrap_or_default();
+            self.hand = Some(Box::new(Hand {
+                connection,
+                tip,
+                batches: Vec::new(),
+                growing: None,
+                is_tip_changed: false,
+            }));
+        }
+    }
+
+    /// One search spares each of many reserves, from this one on, a look-up.
+    pub fn expect_many(&mut self, first @ (connection, number): TryName) {
+        if self.hand(connection).tip.last_apart.is_none() && rows_of(&self.held, first).next().is_none() {
+            self.hand(connection).tip.last_apart = Some(number);
+        }
     }
 
     #[inline]
     fn hand(&mut self, connection: ConnectionNo) -> &mut Hand {
-        let hand = self.hand.get_or_insert_with(|| {
-            let tip = self.tips.get(&connection).unwrap_or_default();
-            Box::new(Hand { connection, tip, batches: Vec::new(), growing: None })
-        });
+        self.take_tip(connection, true);
+        let hand = self.hand.as_mut().expect("it has just been taken");
         assert!(hand.connection == connection, "a message is about one connection");
         hand
     }
@@ -398,6 +418,13 @@ impl Tries {
 
     pub fn keep_hold(&mut self, name: TryName, held: &Held) {
         self.held.insert(&name, &held.to_row());
+        let hand = self.hand(name.0);
+        if hand.tip.last_apart.is_some_and(|last| name.1 > last) {
+            (hand.tip.last_apart, hand.is_tip_changed) = (hand.growing.map(|_| name.1), true);
+        }
+        if !self.is_in_message {
+            self.end_message();
+        }
     }
 
     /// Adds a try that has just come to its message's batch, if it can be in one, and returns its place. It has this `first` hold,

@@ -24,7 +24,7 @@ impl Fit {
     /// Holds take `all` of the `room`, of which this try's take `own`.
     pub fn weigh(&mut self, room: i128, all: i128, own: i128, why: impl FnOnce() -> Reason) {
         let grade = match () {
-            () if 2 * all <= room => return,
+            () if all <= room >> 1 => return,
             () if own > room => Grade::Never,
             () if all > room => Grade::Crowded,
             () => Grade::Tight,

@@ -1,21 +1,132 @@
 //! A [`Share`] as its escrow packed it. The ledger stores those bytes, and unpacks only what it needs.
 
-use serde::Deserialize;
 use vatkeep_sdk::prelude::*;
 
 use crate::{
     MAX_NAME_BYTES,
     id::{Id, check_id},
     packing::{pack, unpack},
-    wire::{ItemOf, MAX_LEGS, MAX_REFERENCE_BYTES, Move, Share},
+    wire::{End, Item, ItemOf, MAX_LEGS, MAX_REFERENCE_BYTES, Move, Share},
 };
 
 const MAX_SEALED_BYTES: usize = 256 << 10;
 
+/// Reads what [`pack`] writes, in a fraction of its library's time, and no longer form of a number.
+#[derive(Clone, Copy)]
+pub(super) struct Unread<'a>(pub &'a [u8]);
+
+impl<'a> Unread<'a> {
+    #[inline(always)]
+    fn byte(&mut self) -> Option<u8> {
+        self.0.split_off_first().copied()
+    }
+
+    #[inline(always)]
+    fn flag(&mut self) -> Option<bool> {
+        self.byte().filter(|byte| *byte < 2).map(|byte| byte == 1)
+    }
+
+    #[inline(always)]
+    fn optional<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<Option<T>> {
+        if self.flag()? { read(self).map(Some) } else { Some(None) }
+    }
+
+    #[inline(always)]
+    pub fn number(&mut self) -> Option<u64> {
+        let mut byte = self.byte()?;
+        if byte < 0x80 {
+            return Some(byte.into());
+        }
+        let (mut number, mut shift) = (u64::from(byte & 0x7f), 0u32);
+        while byte >= 0x80 && shift < 63 {
+            (byte, shift) = (self.byte()?, shift.wrapping_add(7));
+            number |= u64::from(byte & 0x7f).wrapping_shl(shift);
+        }
+        (byte > 0 && (shift < 63 || byte == 1)).then_some(number)
+    }
+
+    #[inline(always)]
+    fn count(&mut self) -> Option<u32> {
+        self.number()?.try_into().ok()
+    }
+
+    #[inline(always)]
+    pub fn amount(&mut self) -> Option<i64> {
+        self.number().map(|it| (it >> 1 ^ (it & 1).wrapping_neg()).cast_signed())
+    }
+
+    #[inline(always)]
+    fn bytes(&mut self) -> Option<&'a [u8]> {
+        let len = self.count()? as usize;
+        self.0.split_off(..len)
+    }
+
+    #[inline(always)]
+    pub fn shown(&mut self) -> Option<Shown<'a>> {
+        let id = match (self.flag()?, self.bytes()?) {
+            (false, uuid) => Id::Uuid(uuid.try_into().ok()?),
+            (true, text) => Id::Text(str::from_utf8(text).ok()?.to_owned()),
+        };
+        let count = self.count()? as usize;
+        let mut moves = Vec::with_capacity(count.min(MAX_LEGS));
+        for _ in 0..count {
+            moves.push(Move { leg: self.count()?, account: self.number()?, amount: self.amount()? });
+        }
+        let side = |rest: &mut Self| Some((rest.bytes()?, rest.number()?));
+        let (leg_count, named) = (self.count()?, self.optional(Self::bytes)?);
+        let (payer, payee) = (self.optional(side)?, self.optional(side)?);
+        Some(Shown { id, moves, leg_count, named, payer, payee, reference: self.optional(Self::bytes)? })
+    }
+
+    /// One that is new and past a limit is read all the same, and leaves a `refusal`.
+    #[inline(never)]
+    fn share(&mut self, refusal: Option<&mut Option<Error>>) -> Option<PackedShare> {
+        let mut rest = *self;
+        let shown = rest.shown()?;
+        let (shown_bytes, sealed) = (self.0.len() - rest.0.len(), rest.bytes()?);
+        if let Some(refusal) = refusal
+            && let Err(error) = shown.check(sealed.len())
+        {
+            refusal.get_or_insert(error);
+        }
+        let bytes = self.0.split_off(..self.0.len() - rest.0.len())?.to_vec();
+        Some(PackedShare { id: shown.id, moves: shown.moves, bytes, shown_bytes })
+    }
+
+    #[inline(always)]
+    fn item(&mut self, refusal: &mut Option<Error>) -> Option<ItemOf<'a, PackedShare>> {
+        let start = self.0;
+        Some(match self.byte()? {
+            0 => ItemOf::Reserve {
+                number: self.number()?,
+                share: self.share(Some(refusal))?,
+                timeout_ms: self.optional(Self::number)?,
+                is_firm: self.flag()?,
+                may_wait: self.flag()?,
+                memo: self.bytes()?,
+            },
+            1 => ItemOf::End {
+                number: self.number()?,
+                end: *[End::Committed, End::Refunded, End::Dropped].get(usize::from(self.byte()?))?,
+                tag: self.0.split_off(..8)?.try_into().ok()?,
+                share: self.optional(|rest| rest.share(Some(refusal)))?,
+                note: self.bytes()?,
+            },
+            _ => {
+                let (Item::Recall { owner, id, leg_count, terms }, rest) =
+                    postcard::take_from_bytes(start).ok()?
+                else {
+                    return None;
+                };
+                self.0 = rest;
+                ItemOf::Recall { owner, id, leg_count, terms }
+            }
+        })
+    }
+}
+
 /// All of a share but its sealed terms, which is what its lines show.
-#[derive(Deserialize)]
 pub(super) struct Shown<'a> {
-    #[serde(with = "crate::id::Packed")]
     pub id: Id,
     pub moves: Vec<Move>,
     pub leg_count: u32,
@@ -27,6 +138,7 @@ pub(super) struct Shown<'a> {
 
 impl Shown<'_> {
     /// No honest escrow sends more, and a page of lines must fit in a message.
+    #[inline(always)]
     fn check(&self, sealed_bytes: usize) -> Result<()> {
         if let Id::Text(text) = &self.id {
             check_id(text)?;
@@ -37,7 +149,8 @@ impl Shown<'_> {
             && sealed_bytes <= MAX_SEALED_BYTES
             && self.reference.is_none_or(|text| is_text(text, MAX_REFERENCE_BYTES))
             && self.named.is_none_or(|name| is_text(name, MAX_NAME_BYTES))
-            && [self.payer, self.payee].iter().flatten().all(|(ledger, _)| is_text(ledger, MAX_NAME_BYTES));
+            && self.payer.is_none_or(|(ledger, _)| is_text(ledger, MAX_NAME_BYTES))
+            && self.payee.is_none_or(|(ledger, _)| is_text(ledger, MAX_NAME_BYTES));
         ensure!(fits, "a try of the batch is past a limit");
         Ok(())
     }
@@ -50,41 +163,21 @@ pub(super) struct PackedShare {
     shown_bytes: usize,
 }
 
-#[inline(always)]
-fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T> {
-    #[cold]
-    fn unreadable(error: postcard::Error) -> Error {
-        format!("the batch cannot be read: {error}").into()
-    }
-    let value;
-    (value, *bytes) = postcard::take_from_bytes(bytes).map_err(unreadable)?;
-    Ok(value)
-}
-
 impl PackedShare {
-    #[inline(never)]
-    fn take(bytes: &mut &[u8], is_new: bool) -> Result<Self> {
-        let (start, shown) = (*bytes, take::<Shown>(bytes)?);
-        let (shown_bytes, sealed) = (start.len() - bytes.len(), take::<&[u8]>(bytes)?);
-        if is_new {
-            shown.check(sealed.len())?;
-        }
-        Ok(Self {
-            id: shown.id,
-            moves: shown.moves,
-            bytes: start[..start.len() - bytes.len()].to_vec(),
-            shown_bytes,
-        })
-    }
-
     /// From the start of what this vat has stored.
+    #[inline(always)]
     pub fn take_stored(bytes: &mut &[u8]) -> Self {
-        Self::take(bytes, false).expect("this vat packed it")
+        let mut rest = Unread(bytes);
+        let share = rest.share(None).expect("this vat packed it");
+        *bytes = rest.0;
+        share
     }
 
     /// Fails if it is past a limit.
     pub fn of(share: &Share) -> Result<Self> {
-        Self::take(&mut &pack(share)[..], true)
+        let mut refusal = None;
+        let share = Unread(&pack(share)).share(Some(&mut refusal)).expect("this vat packed it");
+        refusal.map_or(Ok(share), Err)
     }
 
     pub fn debits(&self) -> impl Iterator<Item = &Move> {
@@ -106,39 +199,18 @@ impl PackedShare {
 }
 
 /// As [`crate::wire::items`], which cannot tell where a share's bytes are.
-pub(super) fn items(mut batch: &[u8]) -> Result<Vec<ItemOf<'_, PackedShare>>> {
-    let (mut items, batch) = (Vec::new(), &mut batch);
-    while let Some(kind) = batch.first() {
-        items.push(match kind {
-            0 => {
-                let ((_, number), share) = (take::<(u8, _)>(batch)?, PackedShare::take(batch, true)?);
-                let (timeout_ms, is_firm, may_wait, memo) = take(batch)?;
-                ItemOf::Reserve { number, share, timeout_ms, is_firm, may_wait, memo }
-            }
-            1 => {
-                let (_, number, end, tag, has_share) = take::<(u8, _, _, _, bool)>(batch)?;
-                let share = has_share.then(|| PackedShare::take(batch, true)).transpose()?;
-                ItemOf::End { number, end, tag, share, note: take(batch)? }
-            }
-            _ => match take::<ItemOf<()>>(batch)? {
-                ItemOf::Recall { owner, id, leg_count, terms } => {
-                    ItemOf::Recall { owner, id, leg_count, terms }
-                }
-                _ => bail!("the batch cannot be read: an item's kind is not in its shortest form"),
-            },
-        });
+pub(super) fn items(batch: &[u8]) -> Result<Vec<ItemOf<'_, PackedShare>>> {
+    let (mut items, mut rest, mut refusal) = (Vec::new(), Unread(batch), None);
+    while !rest.0.is_empty() {
+        items.push(rest.item(&mut refusal).ok_or("the batch cannot be read")?);
     }
-    Ok(items)
+    refusal.map_or(Ok(items), Err)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        Side,
-        packing::append,
-        wire::{End, Owner},
-    };
+    use crate::{Side, packing::append, wire::Owner};
 
     #[test]
     fn items_are_read_as_they_were_packed_and_no_part_of_one_is_taken_for_a_whole() {
@@ -153,6 +225,17 @@ mod tests {
             reference: Some("rent".into()),
             sealed: vec![9; 200].into(),
         };
+        for number in [0, 127, 128, 1 << 32, 1 << 56, (1 << 63) - 1, 1 << 63, u64::MAX] {
+            assert_eq!(Unread(&pack(&number)).number(), Some(number));
+            assert_eq!(Unread(&pack(&number.cast_signed())).amount(), Some(number.cast_signed()));
+        }
+        for bad in [&[0x80, 0][..], &[0xff; 11], &[[0xff; 9].as_slice(), &[2]].concat()] {
+            assert_eq!(Unread(bad).number(), None);
+        }
+        for end in [End::Committed, End::Refunded, End::Dropped] {
+            let packed = pack(&ItemOf::<Share>::End { number: 1, end, tag: [0; 8], share: None, note: &[] });
+            assert!(matches!(items(&packed).unwrap()[..], [ItemOf::End { end: read, .. }] if read == end));
+        }
         let end =
             |share| ItemOf::End { number: 1 << 50, end: End::Refunded, tag: [200; 8], share, note: b"note" };
         for item in [

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Balance, ConnectionNo, EscrowNo, Ledger, Summary, dates::Recovered};
+use super::{Balance, ConnectionNo, EscrowNo, Ledger, Summary, dates::Recovered, lines::declare_lines};
 use crate::{
     Cursor, Page, SLICE_ROWS, Side,
     feed::{self, Row, Stamp},
@@ -72,6 +72,7 @@ impl Ledger {
     ) -> Result<Page<Entry, Cursor>> {
         let lines = self.lines.reading();
         let (start, mut names) = (self.feed.start(&lines, after)?, BTreeMap::new());
+        declare_lines(self.feed.last().saturating_sub(start).min(crate::page_rows(limit) as u64));
         let mut own_names = BTreeMap::new();
         Ok(self.feed.page_of(
             &lines,

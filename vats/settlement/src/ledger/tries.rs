@@ -13,14 +13,13 @@ use super::{
     mandate::Sums,
     records::{Ended, Held},
     room::Fit,
-    share::PackedShare,
+    share::{PackedShare, Unread},
 };
 use crate::{
     Accounts, Cause, Decision,
     cause::Reason,
     id::Id,
     layout::is_apart,
-    packing::unpack,
     resync::Dated,
     wire::{End, Move, Objection, Owner},
 };
@@ -44,7 +43,7 @@ impl Session {
         self.connection.mandate.as_ref().map(|(name, _)| name.as_str())
     }
 
-    fn batches(&self, number: u64) -> bool {
+    pub fn batches(&self, number: u64) -> bool {
         self.reserves.is_some_and(|count| !is_apart(count < FEWEST_BATCHED, number))
     }
 
@@ -218,7 +217,11 @@ impl Ledger {
         match (end, is_in_run) {
             (End::Committed, true) => self.enter_in_run(session, share),
             (End::Committed, false) => {
-                apart = Some(changes_of(unpack(share.shown_bytes()), escrow, connection))
+                apart = Some(changes_of(
+                    Unread(share.shown_bytes()).shown().expect("it has been read"),
+                    escrow,
+                    connection,
+                ))
             }
             _ => {}
         }

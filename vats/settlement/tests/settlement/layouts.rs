@@ -81,9 +81,17 @@ impl<'w> Player<'w> {
         }
     }
 
+    /// One of the latest tries that the ledger holds.
+    fn held_again(&mut self, side: usize) -> Option<u64> {
+        let from = self.last.saturating_sub(200);
+        let survey = self.caller.survey(&self.addresses[0], NAMES[side], from, Vec::new());
+        let holds = survey.wait().ok()?.1;
+        self.dice.choice(holds).filter(|number| self.open[side].contains(number))
+    }
+
     fn reserve(&mut self, side: usize) -> Item<'static> {
         self.last += if self.dice.u16(..300) == 0 { 1 << 33 } else { 2 * self.dice.u64(1..4) };
-        // One that was put off comes late.
+        // One that was put off comes late, and one that is held may come again.
         let number = match self.dice.u8(..30) {
             0 if let Some((number, _)) = self
                 .earlier()
@@ -91,12 +99,15 @@ impl<'w> Player<'w> {
             {
                 number - 1
             }
+            1 if let Some(number) = self.held_again(side) => number,
             _ => self.last,
         };
         let (share, timeout_ms) =
             (self.share(), (self.dice.u8(..20) > 0).then(|| 1000 * self.dice.u64(1..4)));
         self.sent.push((number, share.clone()));
-        self.open[side].push(number);
+        if !self.open[side].contains(&number) {
+            self.open[side].push(number);
+        }
         Item::Reserve {
             number,
             share,
@@ -243,4 +254,53 @@ fn nothing_pays_twice_after_a_prune_and_a_restore_though_an_open_try_keeps_its_b
         market.pay("new", 5);
         assert_eq!((market.balances(), market.open_holds(0)), ([balances[0] - 5, 1305], 0));
     }
+}
+
+#[test]
+fn a_full_disk_takes_every_end_of_a_batch_though_some_of_its_tries_stay_open() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (bank, _, north) = market.another_ledger("north", 1);
+    let northward = Market { tellers: [market.tellers[0], north], ..market };
+    world.cut(market.hub, bank);
+    world.cut(market.hub, market.banks[1]);
+    let settle = |nth: u64| [&northward, &market][usize::from(nth % 9 > 0)].settle(&dated_id(&world, nth), 1);
+    let settling = Vec::from_iter((0..900).map(settle));
+    world.run();
+    assert_eq!(market.open_holds(0), 900);
+    world.set_disk_full(market.banks[0], true);
+    world.heal();
+    world.cut(market.hub, bank);
+    world.advance(Duration::from_secs(1));
+    assert_eq!(settling.iter().filter(|it| it.poll().is_some()).count(), 800);
+    world.heal();
+    assert!(settling.into_iter().all(|it| it.wait().unwrap().applied));
+    let later = Vec::from_iter((900..910).map(settle));
+    assert!(later.into_iter().all(|it| !it.wait().is_ok_and(|it| it.outcome == Outcome::Committed)));
+    world.set_disk_full(market.banks[0], false);
+    assert_eq!(market.balances(), [100, 1800]);
+}
+
+#[test]
+fn holds_of_0_7_end_beside_batches_and_that_version_cannot_come_back() {
+    let world = sandboxed();
+    let market = Market::new(&world, ESCROW_0_7, LEDGER_0_7);
+    let send = |ids: std::ops::Range<u32>| Vec::from_iter(ids.map(|id| market.settle(&id.to_string(), 1)));
+    assert!(send(0..50).into_iter().all(|it| it.wait().unwrap().applied));
+    let cursor = market.ledgers[0].statement(None, Some(20)).wait().unwrap().next;
+    world.cut(market.hub, market.banks[1]);
+    let mut settling = send(50..100);
+    world.run();
+    market.upgrade(1);
+    settling.extend(send(100..200));
+    world.run();
+    let holds = market.ledgers[0].holds(None, None).wait().unwrap().rows;
+    assert!(holds.iter().map(|it| it.id.parse::<u32>().unwrap()).eq(50..200));
+    world.heal();
+    assert!(settling.into_iter().all(|it| it.wait().unwrap().outcome == Outcome::Committed));
+    let refusal = world.upgrade(market.banks[0], "ledger", LEDGER_0_7, ()).unwrap_err();
+    assert!(refusal.message().contains("the new code"), "{refusal}");
+    let lines = market.ledgers[0].statement(cursor, None).wait().unwrap().rows;
+    assert!(lines.iter().map(|it| OPENING - it.balance.unwrap()).eq(18..=200));
+    market.assert_nothing_frozen();
 }
