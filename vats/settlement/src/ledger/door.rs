@@ -42,9 +42,6 @@ pub(super) struct Connection {
     /// The last try that its latest report has come to.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reported: u64,
-    /// Until then, a reserve that comes alone looks for none.
-    #[serde(default, rename = "has_batches", skip_serializing_if = "is_default")]
-    pub has_batches: bool,
 }
 
 /// An escrow's name in statements, its identity, and the mandate that it has shown.
@@ -260,7 +257,7 @@ impl Ledger {
         if !self.serves(&connection) {
             return Err(Cause::LedgerUnavailable.refusal(IS_CLOSED));
         }
-        Ok(match self.do_batch(key, connection, batch)? {
+        Ok(match self.do_batch(connection, batch)? {
             (objections, Some(times)) => Some(wire::pack(&(objections, times))),
             (objections, None) => (!objections.is_empty()).then(|| wire::pack(&objections)),
         })

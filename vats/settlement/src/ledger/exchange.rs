@@ -9,7 +9,6 @@ use super::{
     share::{PackedShare, items},
     tries::Session,
 };
-use crate::party::Tie;
 use crate::wire::{End, ItemOf, Objection, Objections, Times};
 
 /// With fewer reserves in a message, rows apart are cheaper.
@@ -19,7 +18,6 @@ const MANY_RESERVES: usize = 16;
 impl Ledger {
     pub(super) fn do_batch(
         &mut self,
-        tie: &Tie,
         connection: Connection,
         batch: &[u8],
     ) -> Result<(Objections, Option<Times>)> {
@@ -29,8 +27,7 @@ impl Ledger {
         session.reserves = Some(items.iter().filter_map(number_reserved).count());
         self.tries.begin_message();
         if let Some(first) = items.iter().find_map(number_reserved) {
-            let may_have_tip = items.len() > 1 || session.connection.has_batches || session.batches(first);
-            self.tries.take_tip(session.connection.number, may_have_tip);
+            self.tries.take_tip(session.connection.number);
             if session.reserves >= Some(MANY_RESERVES) {
                 self.tries.expect_many((session.connection.number, first));
             }
@@ -60,9 +57,7 @@ impl Ledger {
         }
         self.accounts.write_staged();
         self.keys.write_staged();
-        if self.tries.end_message() && !session.connection.has_batches {
-            self.connections.update(tie, |it| it.has_batches = true);
-        }
+        self.tries.end_message();
         self.lines.close_run();
         self.end_session(&session);
         Ok((objections, times))
@@ -73,7 +68,7 @@ impl Ledger {
         let (mut accounts, mut keys) = (Vec::with_capacity(items.len()), Vec::new());
         let mut holds = Vec::new();
         vatkeep_sdk::declare_items(items.len());
-        self.tries.take_tip(connection, true);
+        self.tries.take_tip(connection);
         for item in items {
             let (share, needs_keys) = match item {
                 ItemOf::Reserve { share, .. } => (Some(share), true),

@@ -112,7 +112,7 @@ impl Ledger {
         may_wait: bool,
     ) -> Result<(), Objection> {
         let (name, is_deal) = ((session.connection.number, number), timeout_ms.is_none());
-        if self.tries.is_held(name) {
+        if self.counts.reserved != self.counts.ended && self.tries.is_held(name) {
             return self.confirm_hold(session, number, is_deal);
         }
         if self.has_late_currency() && !self.connections.knows_currency_at(name) {

@@ -323,10 +323,9 @@ impl Tries {
         self.is_in_message = true;
     }
 
-    /// Returns whether a batch may have changed.
-    pub fn end_message(&mut self) -> bool {
+    pub fn end_message(&mut self) {
         self.is_in_message = false;
-        let Some(mut hand) = self.hand.take() else { return false };
+        let Some(mut hand) = self.hand.take() else { return };
         for InHand { batch, stored } in
             hand.batches.iter().filter(|it| it.stored != Some(it.batch.ended_count()))
         {
@@ -346,13 +345,12 @@ impl Tries {
         if hand.is_tip_changed {
             self.tips.insert(&hand.connection, &hand.tip);
         }
-        hand.is_tip_changed
     }
 
     /// For a message that will need it.
-    pub fn take_tip(&mut self, connection: ConnectionNo, may_have_one: bool) {
+    pub fn take_tip(&mut self, connection: ConnectionNo) {
         if self.hand.is_none() {
-            let tip = may_have_one.then(|| self.tips.get(&connection)).flatten().unwrap_or_default();
+            let tip = self.tips.get(&connection).unwrap_or_default();
             self.hand = Some(Box::new(Hand {
                 connection,
                 tip,
@@ -372,7 +370,7 @@ impl Tries {
 
     #[inline]
     fn hand(&mut self, connection: ConnectionNo) -> &mut Hand {
-        self.take_tip(connection, true);
+        self.take_tip(connection);
         let hand = self.hand.as_mut().expect("it has just been taken");
         assert!(hand.connection == connection, "a message is about one connection");
         hand

@@ -43,7 +43,7 @@ impl Session {
         self.connection.mandate.as_ref().map(|(name, _)| name.as_str())
     }
 
-    pub fn batches(&self, number: u64) -> bool {
+    fn batches(&self, number: u64) -> bool {
         self.reserves.is_some_and(|count| !is_apart(count < FEWEST_BATCHED, number))
     }
 
