@@ -43,7 +43,7 @@ A lone leg takes 5% more fuel than in 0.7.0, of which 3% came before this change
 
 ## Wrong guesses
 
-- **That the rows were the vat's cost.** Batches took off only a tenth of its fuel: the gain is in the kernel, which logs, caches and merges under half as many rows. Reading shares by hand then saved 7% of the fuel, but about half of the module's samples in `perf`.
+- **That the rows were the vat's cost.** Batches took off only a tenth of its fuel: the gain is in the kernel, which logs, caches and merges under half as many rows. Reading shares by hand then saved 7% of the fuel, and about half of the module's time in two noisy profiles.
 - **That exporting cost its strings.** A record with type parameters had no proof that it reads back, so every page was encoded, decoded and encoded again. Removing that exception in the SDK saved two thirds.
 - **That upkeep's CPU was its work.** Pages and prunes passed the fuel at which a crank is run again on another thread, which then spun: 18% of all samples. They now declare their items.
 
