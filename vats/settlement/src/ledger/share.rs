@@ -233,7 +233,7 @@ mod tests {
             assert_eq!(Unread(bad).number(), None);
         }
         for end in [End::Committed, End::Refunded, End::Dropped] {
-            let packed = pack(&ItemOf::<Share>::End { number: 1, end, tag: [0; 8], share: None, note: &[] });
+            let packed = pack(&Item::End { number: 1, end, tag: [0; 8], share: None, note: &[] });
             assert!(matches!(items(&packed).unwrap()[..], [ItemOf::End { end: read, .. }] if read == end));
         }
         let end =

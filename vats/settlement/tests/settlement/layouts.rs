@@ -264,7 +264,9 @@ fn a_full_disk_takes_every_end_of_a_batch_though_some_of_its_tries_stay_open() {
     let northward = Market { tellers: [market.tellers[0], north], ..market };
     world.cut(market.hub, bank);
     world.cut(market.hub, market.banks[1]);
-    let settle = |nth: u64| [&northward, &market][usize::from(nth % 9 > 0)].settle(&dated_id(&world, nth), 1);
+    let settle = |nth: u64| {
+        [&northward, &market][usize::from(!nth.is_multiple_of(9))].settle(&dated_id(&world, nth), 1)
+    };
     let settling = Vec::from_iter((0..900).map(settle));
     world.run();
     assert_eq!(market.open_holds(0), 900);
