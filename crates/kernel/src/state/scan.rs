@@ -149,8 +149,10 @@ pub(super) fn merge<'a, K: Key, V: Row, B: 'a, I: Iterator<Item = &'a K>>(
     stored: impl FnOnce(&K, &mut dyn FnMut(&[u8], &[u8]) -> bool) -> bool,
     mut visit: impl FnMut(&K, &V) -> bool,
 ) -> bool {
-    let (gap_start, start) = match gap.take() {
-        Some((gap_start, gap_end)) if gap_start <= *from && *from <= gap_end => (gap_start, gap_end),
+    let (gap_start, start) = match gap {
+        Some((gap_start, gap_end)) if *gap_start <= *from && *from <= *gap_end => {
+            (gap_start.clone(), gap_end.clone())
+        }
         _ => (from.clone(), from.clone()),
     };
     let (mut first, mut going, mut recent) = (None, true, recent(&start).peekable());
@@ -189,6 +191,7 @@ pub(super) fn merge<'a, K: Key, V: Row, B: 'a, I: Iterator<Item = &'a K>>(
     {
         going = visit(key, indexed(key));
     }
-    *gap = Some((gap_start, first.unwrap_or(start)));
+    // Each further step of a walk finds an empty one, and must not lose the gap that the walk began with.
+    *gap = Some((gap_start, first.unwrap_or(start))).filter(|(start, end)| start < end).or(gap.take());
     is_read
 }

@@ -336,3 +336,11 @@ fn a_probe_tells_a_cold_row_from_an_absent_one_and_another_owner_fills_no_cache(
     assert_eq!(table.peek(&1).unwrap().as_deref(), Some(&7));
     assert_eq!(table.cached_bytes(), 0);
 }
+
+#[test]
+fn a_walk_keeps_the_gap_that_it_began_with() {
+    let mut rig = Rig::open(Rows::default(), 0, Vec::new(), 0, Index::Ordered);
+    (50..60).for_each(|key| rig.table.create(key, key));
+    [0, 50, 51, 52].iter().for_each(|from| rig.table.scan(from, |_, _| false));
+    assert_eq!(rig.table.gap, Some((0, 50)));
+}

@@ -80,11 +80,14 @@ impl Watch {
         is_first
     }
 
-    /// Forgets every key, and shows `deleted` those that end deleted, from about the highest down. Each comes as its
+    /// Forgets every key, and shows `deleted` those that end deleted, neighbours from the highest down. Each comes as its
     /// stem and its last byte.
     pub fn drain(&mut self, pace: &mut Pace, mut deleted: impl FnMut(&[u8], Option<u8>)) {
         let mut groups: Vec<_> = self.groups.iter().filter(|group| group.deleted != 0).collect();
-        groups.sort_unstable_by(|left, right| {
+        // A key that is alone in its group is likely to be random, and the net's own sort is the quicker for those.
+        groups.sort_by_key(|group| group.deleted.is_power_of_two());
+        let crowded = groups.partition_point(|group| !group.deleted.is_power_of_two());
+        groups[..crowded].sort_unstable_by(|left, right| {
             pace.worked(COMPARISON_BYTES);
             compare(&right.stem, &left.stem).then(right.base.cmp(&left.base))
         });

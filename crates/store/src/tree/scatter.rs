@@ -12,6 +12,7 @@ use super::{
     filter::KeyHash,
     runs::{Run, candidates},
     source::Source,
+    trails::Clearing,
 };
 use crate::{Result, net::Table};
 
@@ -23,6 +24,8 @@ const DELETE_SHARE: usize = 16;
 /// worth a run.
 const FRUGAL_DENSE_SHARE: usize = 2;
 const FRUGAL_SCATTERED_PAGES: usize = 16;
+/// Once no run has had so many keys in a row, the runs are asked where their next row is.
+const PROBES_PER_SEEK: usize = 256;
 
 pub(super) struct Sorter<'a> {
     pub source: &'a Source,
@@ -61,10 +64,21 @@ impl Sorter<'_> {
         }
         scattered.edits.sort_by_key(|range| range.start);
         let mut ranges = scattered.edits.into_iter().peekable();
+        let (mut clearing, mut probes) = (None::<Clearing>, 0);
         table.set_aside(|nth, key| {
             ranges.next_if(|range| range.end <= nth);
-            Ok(ranges.peek().is_some_and(|range| range.contains(&nth))
-                || !candidates(self.source, runs, key, KeyHash::of(key))?.is_empty())
+            if ranges.peek().is_some_and(|range| range.contains(&nth)) {
+                return Ok(true);
+            }
+            if clearing.as_ref().is_some_and(|clearing| clearing.has(key)) {
+                return Ok(false);
+            }
+            let is_in_a_run = !candidates(self.source, runs, key, KeyHash::of(key))?.is_empty();
+            probes = if is_in_a_run { 0 } else { probes + 1 };
+            if probes == PROBES_PER_SEEK {
+                (clearing, probes) = (Clearing::from(key, self.source, runs), 0);
+            }
+            Ok(is_in_a_run)
         })
     }
 

@@ -31,23 +31,26 @@ struct Trail {
 }
 
 /// Those runs have no row from the first key on and before the second, if there is a second.
-struct Clearing(Vec<u8>, Option<Vec<u8>>);
+pub(super) struct Clearing(Vec<u8>, Option<Vec<u8>>);
 
 impl Clearing {
-    fn from(key: &[u8], source: &Source, newer: &[Run]) -> Option<Self> {
+    pub fn from(key: &[u8], source: &Source, newer: &[Run]) -> Option<Self> {
         // No read waits for this, or fails for it.
         let source = Source { mode: Mode::Try, ..source.clone() };
         let next = Merged::seek(&source, newer, key, Keep::OnTrial).ok()?;
         Some(Self(key.to_vec(), next.row().map(|(key, _)| key.to_vec())))
+    }
+
+    #[inline]
+    pub fn has(&self, key: &[u8]) -> bool {
+        compare(&self.0, key).is_le() && self.1.as_ref().is_none_or(|until| compare(key, until).is_lt())
     }
 }
 
 impl Trail {
     #[inline]
     fn is_clear_at(&self, key: &[u8]) -> bool {
-        self.clearing.as_ref().is_some_and(|Clearing(from, until)| {
-            compare(from, key).is_le() && until.as_ref().is_none_or(|until| compare(key, until).is_lt())
-        })
+        self.clearing.as_ref().is_some_and(|clearing| clearing.has(key))
     }
 }
 
