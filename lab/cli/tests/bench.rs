@@ -222,3 +222,8 @@ fn every_kind_of_failed_leader_is_replaced_and_every_balance_is_right() {
 fn every_change_of_membership_reaches_every_kernel_and_fails_no_payment() {
     bench(&format!("members --kernels 12 --escrows 1 --ledgers 2 {BYSTANDERS}"), "spread_s");
 }
+
+#[test]
+fn ids_are_claimed_once_and_forgotten_by_ranges() {
+    bench("claims --entries 20000 --accounts 5000", "random_claim_cpu_us dated_removal_cpu_us credit_cpu_us");
+}

@@ -22,8 +22,6 @@ struct Frontier<K> {
     last: K,
     ascent: u32,
     needed: u32,
-    /// How many have been absent since the storage was last asked. Keys that begin with a time ascend only roughly.
-    absent: u32,
     /// The storage has nothing after the first key and before the second, if there is a second.
     vacancy: Option<(K, Option<K>)>,
 }
@@ -77,15 +75,14 @@ impl<K: Key> Absences<K> {
                 self.frontiers.clear();
             }
         }
-        let new = || Frontier { last: key.clone(), ascent: 0, needed: ASCENT.0, absent: 0, vacancy: None };
+        let new = || Frontier { last: key.clone(), ascent: 0, needed: ASCENT.0, vacancy: None };
         let frontier = self.frontiers.entry(family).or_insert_with(new);
         frontier.ascent = if *key > frontier.last { frontier.ascent + 1 } else { 1 };
         frontier.last.clone_from(key);
-        frontier.absent += 1;
-        if frontier.ascent < frontier.needed && frontier.absent < ASCENT.1 {
+        if frontier.ascent < frontier.needed {
             return;
         }
-        (frontier.ascent, frontier.absent, frontier.needed) = (0, 0, ASCENT.1.min(2 * frontier.needed));
+        (frontier.ascent, frontier.needed) = (0, ASCENT.1.min(2 * frontier.needed));
         match backing.storage.borrow_mut().try_vacant_until(stored_key) {
             Ok(end) => {
                 let end = end.strip_prefix(&stored_key[..1]);
