@@ -3,17 +3,21 @@
 /// Lists the root's methods that are everyday traffic. The kernel records every other call on the root, with who made it,
 /// and an operator's `payments` too. A name that ends in `*` stands for all that begin so. Write it once, beside `export!`.
 ///
+/// `repeatable` may follow. It names the methods, of any of the vat's objects, that find their own first try, as by an ID. A
+/// repeat of one runs even if a restore has lost its idempotency key, where another fails as `KeyLost`.
+///
 /// ```
-/// vatkeep_sdk::routine! { payments: [pay], reads: [balance, drift_of_*] }
+/// vatkeep_sdk::routine! { payments: [pay], reads: [balance, drift_of_*], repeatable: [pay] }
 /// ```
 #[macro_export]
 macro_rules! routine {
-    (payments: [$($payments:tt)*], reads: [$($reads:tt)*] $(,)?) => {
+    (payments: [$($payments:tt)*], reads: [$($reads:tt)*] $(, repeatable: [$($repeatable:ident),* $(,)?])? $(,)?) => {
         #[cfg(target_arch = "wasm32")]
         const _: () = {
             /// Only its name matters.
             #[unsafe(export_name = concat!(
-                "vatkeep_routine:", $($crate::routine!(@text $payments),)* "|", $($crate::routine!(@text $reads),)* ";"
+                "vatkeep_routine:", $($crate::routine!(@text $payments),)* "|", $($crate::routine!(@text $reads),)*
+                $($(" +", stringify!($repeatable),)*)? ";"
             ))]
             extern "C" fn routine() {}
         };

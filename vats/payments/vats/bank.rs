@@ -5,4 +5,5 @@ vatkeep_sdk::routine! {
         address, check_payee, payment, queued, requests, statement, balance_at, currency, follow, window, window_payments,
         paid_rows, payroll_payers, evidence
     ],
+    repeatable: [pay, pay_row, cancel, return_payment, request, accept, decline],
 }

@@ -6,4 +6,5 @@ vatkeep_sdk::routine! {
         resolutions, drift_of_*, notes,
         tried_outcomes, split_shares, last_try, currencies, successor_of, name_at
     ],
+    repeatable: [settle, submit_file],
 }

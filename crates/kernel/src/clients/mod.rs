@@ -11,7 +11,7 @@ mod door;
 mod joining;
 mod keys;
 mod lanes;
-mod revival;
+pub(crate) mod revival;
 mod sources;
 pub(crate) mod spelling;
 mod traffic;
@@ -323,7 +323,10 @@ impl ClientStep<'_> {
         }
         let target = self.url(target)?;
         // A call that the backup had turned back may have been repeated in the history that was lost.
-        if predates_restore && key.is_some_and(|key| !is_announced || self.is_key_restored(key)) {
+        if predates_restore
+            && key.is_some_and(|key| !is_announced || self.is_key_restored(key))
+            && !matches!(self.way(target), Way::Vat(vat, _) if self.routines.is_repeatable(self.vats[vat].row.root, method))
+        {
             return Err(Refusal::KeyLost);
         }
         let (way, slots) = (self.way(target), self.slots_of(args)?);

@@ -1,7 +1,7 @@
 //! Which calls on a vat's root are routine, and so are left out of the record of actions.
 //!
 //! A module lists its payments and its reads in the name of an export, and every other call is recorded, however many there
-//! are.
+//! are. It also lists the methods that are safe to repeat.
 
 use smol_str::SmolStr;
 
@@ -10,10 +10,13 @@ use crate::{Lookup, state::ObjectId};
 
 /// What the SDK's `routine!` puts before `PAYMENTS | READS ;`.
 const MARK: &[u8] = b"vatkeep_routine:";
+/// Among the reads, it begins the name of a method that is safe to repeat.
+const REPEATABLE: char = '+';
 
 struct Routine {
     payments: Vec<SmolStr>,
     reads: Vec<SmolStr>,
+    repeatable: Vec<SmolStr>,
 }
 
 /// By root.
@@ -35,6 +38,11 @@ impl Routines {
     pub fn only_reads(&self, object: ObjectId, method: &str) -> bool {
         self.0.get(&object).is_some_and(|it| lists(&it.reads, method))
     }
+
+    /// Whether this method, at any object of the vat with this root, finds its own first try.
+    pub fn is_repeatable(&self, root: ObjectId, method: &str) -> bool {
+        self.0.get(&root).is_some_and(|it| lists(&it.repeatable, method))
+    }
 }
 
 impl Operator {
@@ -54,7 +62,9 @@ impl Operator {
         let names = |text: &str| text.split_whitespace().map(SmolStr::from).collect();
         let listed = self.db.routines.get(&root).and_then(|text| text.split_once('|'));
         let (payments, reads) = listed.unwrap_or_default();
-        self.routines.0.insert(root, Routine { payments: names(payments), reads: names(reads) });
+        let (reads, repeatable) = reads.split_once(REPEATABLE).unwrap_or((reads, ""));
+        let repeatable = names(&repeatable.replace(REPEATABLE, ""));
+        self.routines.0.insert(root, Routine { payments: names(payments), reads: names(reads), repeatable });
     }
 
     pub(super) fn forget_routine(&mut self, root: ObjectId) {
