@@ -36,3 +36,9 @@ Each teller, desk and reader gets a random ID in its deed, and the log's `Revoke
 **Found on the way.** The test of a skipped log failed because the directory had shut the escrow out. Its request for an epoch, sent before `open_without`, was overtaken by its log, and then raised the epoch past the escrow's. Such a request is now refused.
 
 **Still lost:** pinned mandates, and an arbiter's buyers and sellers, which have no deeds.
+
+## A backup from before the upgrade
+
+The boots of 0.7 name no list, so restoring one of their backups always suspends URLs. At first that also kept back every later pin, though all lists since the pin were whole.
+A boot that ended before a pin cannot have revoked it. Giving each deed its earlier boots would say so exactly, but grows with every restart. So a restore that lacks only lists of 0.7 has one
+shared doubt, and a deed carries that if no copy could run 0.7 any more at its pin.

@@ -108,6 +108,25 @@ async fn what_was_pinned_after_the_backup_works_after_each_restore_unless_it_was
 }
 
 #[tokio::test]
+async fn an_untyped_settle_whose_key_was_lost_gets_its_outcome_under_that_key() {
+    let bank = Bank::new().await;
+    let (at, teller, desk) = (&bank.at, bank.teller(1).await, bank.pinned("escrow desk").await);
+    let leg = |account, amount| json!({ "ledger": { "$ref": teller }, "account": account, "amount": amount });
+    let calls = ["escrow", &desk].map(|target| {
+        let key = vatkeep_client::new_key();
+        format!("{target} settle '{}' --key {key}", json!({ "id": key, "legs": [leg(1, -7), leg(2, 7)] }))
+    });
+    for call in &calls {
+        assert_eq!(at.call(call).await["outcome"], "committed");
+    }
+    bank.recover("saved").await;
+    for call in &calls {
+        assert_eq!(at.call(call).await["outcome"], "committed");
+    }
+    assert_eq!(at.call("ledger balance 1").await["balance"], 486);
+}
+
+#[tokio::test]
 async fn a_teller_that_was_made_twice_is_revoked_in_every_backup() {
     let bank = Bank::new().await;
     let (at_kernel, at_party) = (bank.teller(1).await, bank.teller(1).await);
@@ -182,6 +201,28 @@ async fn a_list_that_may_lack_a_revocation_gives_nothing_back_even_to_a_later_ba
     assert_eq!(bank.lost().await, [id(&revoked)]);
     bank.at.ok("url dismiss --yes").await;
     bank.until_answered().await;
+}
+
+#[tokio::test]
+async fn a_backup_from_a_boot_of_0_7_gives_back_what_was_pinned_since_the_upgrade() {
+    let bank = Bank::new().await;
+    let (own, list) = (bank.network.slots()[0], bank.at.0.join("urls.revoked"));
+    bank.network.kill(own);
+    // That release lists a boot, and does not say in which file.
+    let lines = fs::read_to_string(&list).unwrap();
+    assert!(lines.contains(r#"{"listed":"#) && lines.contains(r#"{"led":"#), "{lines}");
+    let kept = lines.split_inclusive('\n').filter(|line| !line.starts_with(r#"{"led":"#));
+    fs::write(&list, String::from_iter(kept)).unwrap();
+    bank.network.start(own).unwrap();
+    bank.at.until("status", "incarnation").await;
+    let (teller, revoked) = (bank.teller(1).await, bank.teller(1).await);
+    bank.at.ok(format_args!("url revoke {revoked} --yes")).await;
+
+    bank.restore("saved").await;
+    bank.at.ok("url keep --yes").await;
+    eventually("it paid", async || pays(&bank.at, &teller).await).await;
+    bank.assert_ended(&revoked, "UnknownUrl").await;
+    assert!(bank.lost().await.is_empty());
 }
 
 #[tokio::test]

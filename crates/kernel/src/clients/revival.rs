@@ -24,6 +24,8 @@ use crate::{
 const NONCE_BYTES: usize = 24;
 /// The head of a CBOR array of one.
 const ONE_ARGUMENT: u8 = 0x81;
+/// Stands among the doubts for every boot that lacked only lists of release 0.7. Those cannot name a later pin.
+pub(crate) const DOUBT_OF_0_7: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pinned {
@@ -54,7 +56,9 @@ impl ClientStep<'_> {
         let key = (object, DEED_MAP, ObjectId(0), Tail::from_slice(DEED_KEY));
         let deed = self.vat_db.rows().maps.get(&key).filter(|it| it.slots.is_empty())?.body.to_vec().into();
         self.db.open_calls.need(&sources::had_key(token));
-        let (vat, doubts) = (self.vats[vat].row.name.clone(), self.clients.doubts.clone());
+        let (vat, mut doubts) = (self.vats[vat].row.name.clone(), self.clients.doubts.clone());
+        doubts.retain(|doubt| *doubt != DOUBT_OF_0_7);
+        doubts.extend(self.log.backing().is_upgraded().then_some(DOUBT_OF_0_7));
         Some(Pinned { token, vat, deed, sources: self.sources_of(token), doubts })
     }
 

@@ -12,7 +12,7 @@ use crate::{
     admin::{
         AdminError, CLOSED_LOST, ENDED, ENDED_SOURCES, KEPT, Page, Paging, SETTLED, SHOWN, UrlId, UrlInfo,
     },
-    clients::ClientStep,
+    clients::{ClientStep, revival::DOUBT_OF_0_7},
     state::{Kind, Slot, Url},
     vats::VatStep,
 };
@@ -74,6 +74,12 @@ impl crate::Kernel {
     pub fn clear_doubt(&mut self, boot: u64) {
         self.operator.change_doubts(|doubts| doubts.retain(|doubt| *doubt != boot));
         self.load_suspension();
+    }
+
+    /// This boot has suspended them for want of no list but those of release 0.7.
+    pub fn narrow_doubt_to_0_7(&mut self) {
+        self.operator.change_doubts(|doubts| doubts.push(DOUBT_OF_0_7));
+        self.clear_doubt(self.branches().0);
     }
 
     pub(crate) fn offer_lost_urls(&mut self) {

@@ -37,6 +37,8 @@ pub(super) fn whole_list_id(dir: &Dir) -> Result<String> {
 pub(super) struct Coverage {
     /// Every boot that is named. One of an earlier release has no list.
     lists: BTreeMap<u64, Option<String>>,
+    /// Those that came as far as a [`Line::Listed`].
+    listed: BTreeSet<u64>,
     /// Those whose lists lack lines.
     holed: BTreeSet<u64>,
     /// By the boot of a restored store, those whose loss it has dealt with.
@@ -58,7 +60,10 @@ impl Coverage {
             }
             Line::KeptBy { process, list } => _ = self.lists.insert(process, Some(list)),
             Line::Holed(boots) => self.holed.extend(boots),
-            Line::Listed(boot) => _ = self.lists.entry(boot).or_default(),
+            Line::Listed(boot) => {
+                self.lists.entry(boot).or_default();
+                self.listed.insert(boot);
+            }
             Line::Follows { ends, .. } => {
                 for (boot, _) in ends {
                     self.lists.entry(boot).or_default();
@@ -66,6 +71,11 @@ impl Coverage {
             }
             _ => {}
         }
+    }
+
+    /// Any later release has its [`Line::Led`] in the file before that line.
+    pub fn is_of_0_7(&self, boot: u64) -> bool {
+        self.listed.contains(&boot) && !self.settled.contains_key(&boot)
     }
 
     pub fn boots_listed_in(&self, list: &str) -> Vec<u64> {

@@ -111,7 +111,8 @@ impl Shared {
         let heard = self.side.block_on(self.fetch_from_each(others.clone()));
         let read = self.side.block_on(self.whole_lists(&heard));
         let own_boots = Vec::from_iter(history.iter().map(|&(its, _)| its));
-        let unlisted = Coverage::read(&self.dir)?.unlisted(&own_boots, &read);
+        let coverage = Coverage::read(&self.dir)?;
+        let unlisted = coverage.unlisted(&own_boots, &read);
         if heard.len() < others.len() {
             self.save_revocations(encode([Line::Unheard(boot)]).as_bytes());
             kernel.suspend_urls(&format!("another copy's {FILE} could not be read"));
@@ -119,6 +120,9 @@ impl Shared {
             kernel.suspend_urls(&format!(
                 "a {FILE} of the time after the backup is lost, is a copy, or is not whole"
             ));
+            if unlisted.iter().all(|&boot| coverage.is_of_0_7(boot)) {
+                kernel.narrow_doubt_to_0_7();
+            }
         }
         // An empty store has no boots by which to tell whether the lists are whole.
         let is_emptied = history.is_empty() && kernel.status().is_reincarnated;
