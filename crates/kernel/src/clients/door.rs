@@ -358,7 +358,7 @@ impl ClientStep<'_> {
         // Its rows were at hand when it came, but it may have waited long since.
         let needs = |head: &&Waiting| self.is_at_hand(Source::Clients, |step| vat = step.need_request(head));
         let head =
-            queue.values().next().map(|head| &**head).filter(needs).map(|head| (head.stream, head.since_us));
+            queue.values().next().map(Box::as_ref).filter(needs).map(|head| (head.stream, head.since_us));
         self.clients.door.queue = queue;
         let Some((stream, since_us)) = head else { return self.waits.step(Source::Clients, false) };
         let is_slow = since_us + SLOW_US <= self.clock.now.steady_us;
