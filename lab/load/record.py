@@ -20,6 +20,7 @@ for name, default in {
     "copies": 1,
     "seconds": 60,
     "clients": 12,
+    "bursts": 0,
     "cores": 0,
     "items": 20,
     "limit": 10**9,

@@ -4,6 +4,7 @@ import itertools
 import threading
 
 import judge
+from bursts import Burster
 from clients import EMPTY, LIMIT, OPENING, RICH, SHARED, SPARE, TREASURY, Client, close_windows, follow
 from faults import adopt_governors, kernel_settings, prepare_faults, storm
 from net import ROOT, Kernel, Ref, Scheme, each, now, sleep, until
@@ -136,6 +137,7 @@ def case() -> tuple[bool, str]:
     jobs = [Client(net, n).run for n in range(ARGS.clients)] + [
         Client(net, 100 + n).run_slow for n in range(12)
     ]
+    jobs += [Burster(net, 200 + n).run for n in range(ARGS.bursts)]
     storm(net, jobs + [lambda it=it: close_windows(it) for it in net.hubs])
     try:
         note("state", **final_state(net))
