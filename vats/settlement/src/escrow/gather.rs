@@ -7,7 +7,7 @@ use vatkeep_sdk::{declare_items, prelude::*};
 
 use super::{
     Escrow,
-    attempt::Try,
+    attempt::{Part, Try},
     courier::{Courier, Task},
     flight::{Aloft, Flight},
     links::hash_of,
@@ -22,8 +22,11 @@ const MOST_LEGS: usize = 200;
 const MOST_BYTES: usize = 128 << 10;
 /// A flight may have so many times that, if it is spread over enough ledgers.
 const MOST_MESSAGES: usize = 5;
-/// What a ledger stores for a line, but for its reference.
-const LINE_BYTES: usize = 64;
+/// What a ledger stores at most for a try's end and for each of its lines, but for their texts.
+const END_BYTES: usize = 56;
+const LINE_BYTES: usize = 32;
+/// A full disk lets a message add 16 KiB, and the rows take some of that.
+const MOST_STORED_BYTES: usize = 14 << 10;
 const LEDGER_PLACES: usize = 61;
 /// With so many, a shared message would save less than it costs to store and read them again.
 const TRIES_PER_LEDGER: usize = 10;
@@ -50,6 +53,13 @@ fn ledger_bits(attempt: &Try) -> u64 {
     (0..attempt.parts().len()).fold(0, |bits, part| bits | 1 << ledger_place(attempt.ledger_bytes(part)))
 }
 
+/// What its commit adds to any one ledger, at most. A line may have three ledgers' names.
+fn stored_bytes(attempt: &Try) -> usize {
+    let most = |size: fn(&Part) -> usize| attempt.terms.parts.iter().map(size).max().unwrap_or(0);
+    let texts = attempt.id.as_bytes().len() + attempt.terms.reference.as_ref().map_or(0, String::len);
+    END_BYTES + texts + 3 * most(|part| part.name().len()) + LINE_BYTES * most(|part| part.moves.len())
+}
+
 /// Fills a round up to what one crank may send.
 #[derive(Default)]
 pub(super) struct Load {
@@ -65,8 +75,8 @@ enum Purpose {
     Slice,
     /// With how many legs it has at each ledger. Names may share a place.
     Flight(Box<[u16; LEDGER_PLACES]>),
-    /// A full disk may have refused its ends. So their lines must be few enough for that, references and all.
-    Drain,
+    /// A full disk may have refused its ends. So what they add to it must be little enough, and this is the sum.
+    Drain(usize),
 }
 
 #[derive(Default)]
@@ -83,7 +93,7 @@ impl Weight {
 
     /// Returns false if it is now too much. A try that has finished still counts a little.
     pub fn add(&mut self, next: Option<&Try>) -> bool {
-        let (is_first, mut legs) = (self.legs == 0, next.map_or(1, |it| it.leg_count as usize));
+        let (is_first, legs) = (self.legs == 0, next.map_or(1, |it| it.leg_count as usize));
         self.bytes += next.map_or(0, |it| it.memo_bytes() + it.parcels.len() * it.note.len());
         let (mut times, mut has_room) = (1, true);
         match (&mut self.purpose, next) {
@@ -97,8 +107,9 @@ impl Weight {
                     has_room &= usize::from(*share) <= MOST_LEGS;
                 }
             }
-            (Purpose::Drain, Some(attempt)) => {
-                legs += legs * attempt.terms.reference.as_ref().map_or(0, String::len) / LINE_BYTES;
+            (Purpose::Drain(stored), Some(attempt)) => {
+                *stored += stored_bytes(attempt);
+                has_room = *stored <= MOST_STORED_BYTES;
             }
             _ => {}
         }
@@ -109,7 +120,7 @@ impl Weight {
 
 impl Load {
     pub fn for_draining() -> Self {
-        Self { weight: Weight { purpose: Purpose::Drain, ..Weight::default() }, ..Self::default() }
+        Self { weight: Weight { purpose: Purpose::Drain(0), ..Weight::default() }, ..Self::default() }
     }
 
     /// Returns false if it does not fit.
