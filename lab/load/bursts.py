@@ -15,7 +15,10 @@ UPGRADE = b"GET /v1/stream HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade
 
 def answers(copy: Copy, lines: list[dict]) -> Iterator[dict]:
     """Sends the lines with one write. It ends early if the stream breaks or falls silent."""
-    with contextlib.suppress(OSError, ValueError), socket.create_connection((copy.ip, copy.port + 1), 3) as link:
+    with (
+        contextlib.suppress(OSError, ValueError),
+        socket.create_connection((copy.ip, copy.port + 1), 3) as link,
+    ):
         link.sendall(UPGRADE)
         with link.makefile("rb") as file:
             if b" 101 " in b"".join(iter(lambda: file.readline().strip(), b"")):
