@@ -114,7 +114,9 @@ impl Escrow {
         for InHand { number, attempt } in round {
             let Some(outcome) = attempt.proven_outcome() else { continue };
             let has_paid = attempt.end() == Some(End::Committed);
-            if !has_paid && self.has_twin(*number, attempt, outcome.into()) {
+            if !has_paid
+                && (self.has_twin(*number, attempt, outcome.into()) || self.repeats_forgotten(attempt))
+            {
                 self.retention.read_clocks(&mut self.clocks);
                 self.outcomes.exported.insert(&(now(), *number), &());
             } else if has_paid || self.claim_outcome(*number, attempt, &listed) {

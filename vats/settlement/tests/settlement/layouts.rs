@@ -306,3 +306,51 @@ fn holds_of_0_7_end_beside_batches_and_that_version_cannot_come_back() {
     assert!(lines.iter().map(|it| OPENING - it.balance.unwrap()).eq(18..=200));
     market.assert_nothing_frozen();
 }
+
+#[test]
+fn a_full_disk_takes_every_end_whatever_its_lines_say() {
+    for (id_bytes, reference_bytes, name_bytes) in [(128, 0, 1), (36, 140, 1), (128, 140, 64), (90, 0, 64)] {
+        let world = World::new();
+        let market = Market::native(&world);
+        let (bank, _, payee) = market.another_ledger(&"n".repeat(name_bytes), 1 << 60);
+        world.cut(market.hub, bank);
+        let settle = |nth: u64| {
+            let legs = vec![Leg::new(market.tellers[0], 1, -1), Leg::new(payee, 1 << 60, 1)];
+            let reference = Some("r".repeat(reference_bytes));
+            market
+                .escrow
+                .settle(Settlement { reference, ..Settlement::new(&format!("{nth:id_bytes$}"), legs) })
+        };
+        let settling = Vec::from_iter((0..400).map(settle));
+        world.run();
+        assert_eq!(market.open_holds(0), 400);
+        world.set_disk_full(market.banks[0], true);
+        world.heal();
+        world.advance(Duration::from_secs(5));
+        let applied = settling.iter().filter(|it| it.poll().is_some_and(|it| it.unwrap().applied));
+        assert_eq!(applied.count(), 400, "{id_bytes} {reference_bytes} {name_bytes}");
+        world.set_disk_full(market.banks[0], false);
+        assert_eq!(market.balances()[0], OPENING - 400);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it stays on hold")]
+fn known_issue_a_full_disk_takes_no_commit_of_a_thousand_long_lines() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (bank, ledger, payee) = market.another_ledger("north", 1 << 60);
+    ledger.open_accounts(1 << 61, 999, 1 << 50, None).wait().unwrap();
+    world.cut(market.hub, market.banks[0]);
+    let credits = (0..999).map(|nth| Leg::new(payee, (1 << 61) + nth, 1));
+    let legs = credits.chain([Leg::new(market.tellers[0], 1, -999)]).collect();
+    let settling = market.escrow.settle(Settlement::new("wages", legs));
+    world.run();
+    world.set_disk_full(bank, true);
+    world.heal();
+    world.advance(Duration::from_secs(5));
+    let has_waited = settling.poll().is_none();
+    world.set_disk_full(bank, false);
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    assert!(!has_waited, "it stays on hold");
+}

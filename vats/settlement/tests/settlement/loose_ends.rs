@@ -317,3 +317,34 @@ fn known_issue_an_escrow_that_has_served_another_ledger_refuses_the_newer_backup
     restore(&world, &new);
     assert_eq!(recovery(market.escrow).waits_for, []);
 }
+
+#[test]
+fn a_repeat_of_a_payers_own_id_is_not_listed_again_once_the_escrow_has_forgotten_it() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let own = |nth, amount| Settlement {
+        id_per_payer: true,
+        ..market.swap(&crate::lines::dated(&world, nth), amount)
+    };
+    let (first, late) = ([own(1, 1), own(2, 2 * OPENING)], [own(3, 1), own(4, 2 * OPENING)]);
+    let settle = |both: &[Settlement; 2]| {
+        let outcomes = both.clone().map(|it| market.escrow.settle(it).wait().unwrap().outcome);
+        assert_eq!(outcomes, [Outcome::Committed, Outcome::Refunded]);
+    };
+    settle(&first);
+    market.escrow.keep_for(0).wait().unwrap();
+    let forget = || {
+        for _ in 0..2 {
+            world.advance(A_WHILE);
+            market.export();
+        }
+        assert!(market.escrow.settlements(None, None).wait().unwrap().rows.is_empty());
+    };
+    forget();
+    settle(&first);
+    settle(&late);
+    let listed = market.escrow.outcomes(None, None, None).wait().unwrap().rows;
+    assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.id)), late.map(|it| it.id));
+    forget();
+    assert_eq!(market.balances(), [OPENING - 2, OPENING + 2]);
+}
