@@ -28,7 +28,7 @@ def answers(copy: Copy, lines: list[dict]) -> Iterator[dict]:
 
 
 def ask_together(hub: Kernel, calls: list[dict]) -> None:
-    """As `ask` of each. What the stream leaves without a final answer is repeated over HTTP, under its key."""
+    """As `ask` of each. Any that gets no final answer is repeated over HTTP, under its key."""
     ops = [note("op", kernel=hub.name, tries=[], wall=wall(), **it) for it in calls]
     lines = [
         {"id": n, "op": "call", "ref": getattr(hub, op["vat"])["$ref"]}
