@@ -1,7 +1,8 @@
 //! Tries that wait for the end of their commit group, so that they can share messages.
 //!
-//! That takes one more crank, and comes too late to refuse a client for a full link. So a new settlement is gathered only
-//! if it is likely to have company: each of its ledgers has just taken a reserve, and some have yet to be voted on.
+//! That takes one more crank, and comes too late to refuse a client for a full link. So a settlement that came alone, as a vat's
+//! call does, is gathered only if it is likely to have company: each of its ledgers has just taken a reserve, and some have yet to be
+//! voted on. A batch of them is gathered unless it fills its messages.
 
 use vatkeep_sdk::{declare_items, prelude::*};
 
@@ -15,7 +16,7 @@ use super::{
     tries::Near,
 };
 
-/// How long a link that has taken a reserve is believed to have room. Then a try goes alone to each ledger.
+/// How long a link that has taken a reserve is expected to take more. Then a try goes alone to each ledger.
 const TRUST: Duration = Duration::from_millis(60);
 /// What one message has at most, unless it is one try. It takes a ledger about a millisecond.
 const MOST_LEGS: usize = 200;

@@ -1,6 +1,6 @@
 //! The escrow vat.
 //!
-//! Each settlement that it takes is a [try](attempt), which is one row. Messages to ledgers are [posted](post) for many tries
+//! Each settlement that it takes is a [try](attempt). Those that [come together](admit) share their [rows](tries). Messages to ledgers are [posted](post) for many tries
 //! at once, and a [flight] waits for their answers. The [rules](vatkeep_settlement_core::escrow) of a try are not here.
 //!
 //! The root is divided into sections, each with its own maps. A method of [`Escrow`] is for what needs several.

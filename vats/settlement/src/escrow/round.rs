@@ -24,7 +24,7 @@ pub(super) fn find(round: &mut Round, number: u64) -> Option<&mut InHand> {
 
 impl Escrow {
     pub(super) fn attempt(&self, number: u64) -> Option<Try> {
-        self.tries.get(number)
+        self.tries.get(number, &mut Near::default())
     }
 
     /// Leaves out those that have finished.

@@ -1,7 +1,7 @@
 //! Where tries are kept. Nothing else reads or writes their rows.
 //!
 //! Those that begin in one crank share the rows of a [batch](super::batch), whatever then becomes of each. A try is kept *apart*, in a
-//! row of its own, if it has too little company, is a deal, is long, or has memos that could not be sent.
+//! row of its own, if it has too little company, is a deal, is long, or has memos that its link had no room for.
 
 use vatkeep_sdk::prelude::*;
 
@@ -28,7 +28,7 @@ pub(super) enum Home {
     Batch(u64),
 }
 
-/// The batch that was last read, for the tries that follow. It is out of date once any try has been written.
+/// The batch that was last read, for the tries that follow. It lacks whatever has been written since.
 #[derive(Default)]
 pub(super) struct Near(Option<Batch>);
 
@@ -50,9 +50,9 @@ pub(super) struct Tries {
 }
 
 impl Tries {
-    pub fn get(&self, number: u64) -> Option<Try> {
+    pub fn get(&self, number: u64, near: &mut Near) -> Option<Try> {
         let mut found = Vec::with_capacity(1);
-        self.read(number, &mut Near::default(), &mut found);
+        self.read(number, near, &mut found);
         found.pop().map(|it| it.attempt)
     }
 

@@ -153,3 +153,22 @@ fn a_swap_that_waited_behind_a_cut_takes_no_more_fuel_to_end_than_it_did() {
     assert!(all.into_iter().all(|it| it.wait().unwrap().outcome == Outcome::Committed));
     assert!(counts.get().1 / 50 < 81_000, "{}", counts.get().1 / 50);
 }
+
+/// The escrow's fuel for each of 1,000 swaps: to show its outcome, and to prune it.
+fn upkeep_fuel(escrow: impl Program) -> [u64; 2] {
+    let (world, counts) = counted();
+    let market = Market::new(&world, escrow, ledger::run);
+    (0..1000).for_each(|nth| _ = market.settle(&lines::dated(&world, nth), 1));
+    world.advance(std::time::Duration::from_secs(6 * 24 * 3600));
+    counts.take();
+    let end = market.escrow.outcomes(None, Some(1000), None).wait().unwrap().next.unwrap();
+    let shown = counts.take().1;
+    while !market.escrow.prune(&end).wait().unwrap().done {}
+    [shown / 1000, counts.get().1 / 1000]
+}
+
+#[test]
+fn an_outcome_takes_no_more_fuel_to_export_and_prune_than_it_did() {
+    let [shown, pruned] = upkeep_fuel(vatkeep_vats::ESCROW);
+    assert!(shown < 14_000 && pruned < 10_300, "{shown} and {pruned}");
+}

@@ -19,6 +19,7 @@ use crate::{
         links::Flow,
         round::{InHand, Round},
         routes::{Atlas, Routes},
+        tries::Near,
     },
     id::Id,
     packing::{pack, unpack},
@@ -239,11 +240,12 @@ impl Escrow {
     /// Notes how the step's tries have ended. It waits for any that have not, and then tries again those that came to nothing.
     fn collect_items(&mut self, this: Ref<Self>, step: &Step) -> Option<Step> {
         let (mut items, mut answers, mut ends) = (Items::new(), Vec::new(), Vec::new());
+        let mut near = Near::default();
         let mut pause = if Moment::now() > step.late_at { 30 * PAUSE } else { PAUSE };
         for (item, number) in unpack::<Items>(&step.items) {
             let promised = step.answers.iter().find(|(its, _)| *its == item).map(|(_, it)| *it);
             let answer = match (promised.and_then(Promise::settled), number) {
-                (None, Some(number)) => match self.attempt(number).map(|it| (it.answer(), it)) {
+                (None, Some(number)) => match self.tries.get(number, &mut near).map(|it| (it.answer(), it)) {
                     // A ledger that is away may not apply it for days.
                     Some((None, attempt))
                         if attempt.outcome() != Outcome::Pending

@@ -12,6 +12,7 @@ use crate::{
         attempt::{Event, Try},
         links::Link,
         round::InHand,
+        tries::Near,
     },
     packing::pack,
     resync::{BOOK_PAGE_LEGS, Booked, Dated, PAGE_BYTES, PAGE_LEGS, TOO_OLD_LEDGER as TOO_OLD},
@@ -71,9 +72,11 @@ impl Escrow {
     fn dated_page(&self, ledger: &str, entries: &[Booked]) -> Option<Bytes> {
         let lead = self.recovery.leads.get(ledger).unwrap_or(0);
         let is_beside = |ledger: &str| self.links.find(ledger).is_some_and(|link| !link.is_remote);
+        let mut near = Near::default();
         let date = |entry: &Booked| match *entry {
             Booked::End { number, .. } | Booked::Try { number, end: Some(_), .. } => {
-                let attempt = self.attempt(number).filter(|it| it.end() == Some(End::Committed))?;
+                let attempt =
+                    self.tries.get(number, &mut near).filter(|it| it.end() == Some(End::Committed))?;
                 let by_its_clock = |at: Time| Time(at.0.saturating_add_signed(lead));
                 let applied = match attempt.part_at(ledger) {
                     Some(part) => attempt.applied_at(part),
@@ -177,9 +180,9 @@ impl Escrow {
         was_restored: bool,
     ) -> Result<(Vec<(u64, End)>, u64)> {
         ensure!(holds.len() <= PAGE_LEGS, "its list of holds is too long");
-        let (mut ends, mut scanned, mut last) = (Vec::new(), 0, 0);
+        let (mut ends, mut scanned, mut last, mut near) = (Vec::new(), 0, 0, Near::default());
         for &number in holds {
-            let attempt = self.attempt(number);
+            let attempt = self.tries.get(number, &mut near);
             ensure!(
                 attempt.is_some() || !was_restored || self.books.forgotten.get(ledger) < Some(number),
                 "{TOO_OLD}"

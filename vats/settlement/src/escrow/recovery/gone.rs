@@ -77,9 +77,9 @@ impl Escrow {
         mut numbers: impl Iterator<Item = u64>,
         is_sought: impl Fn(&Try) -> bool,
     ) -> Option<u64> {
-        let mut scanned = 0;
+        let (mut scanned, mut near) = (0, Default::default());
         numbers.find(|number| {
-            let attempt = self.attempt(*number);
+            let attempt = self.tries.get(*number, &mut near);
             scanned += attempt.as_ref().map_or(1, |it| it.weight());
             scanned > SCANNED_LEGS || attempt.is_some_and(|it| is_sought(&it))
         })

@@ -13,6 +13,7 @@ use crate::{
         gather::Load,
         round::{InHand, Round},
         seal::Secret,
+        tries::Near,
         witnessed::Fact,
     },
     id::Id,
@@ -106,7 +107,7 @@ impl Escrow {
             // It may be a mark, which is booked with the try before it.
             self.note_late_refund(ledger, refund.number.max(2) - 1);
         }
-        let (mut round, mut fetched) = (Round::new(), 0);
+        let (mut round, mut fetched, mut near) = (Round::new(), 0, Near::default());
         for row in rows {
             let (number, said) = (row.number, row.said);
             if let Said::Ended(End::Refunded, tag) = said
@@ -115,9 +116,10 @@ impl Escrow {
                 let (at, number) = (fact.and(date(number)), number - u64::from(fact.is_none()));
                 fetched +=
                     u64::from(self.take_fact(ledger, number, fact, at, &row.sealed, &secret) == Some(true));
+                near = Near::default();
                 continue;
             }
-            let found = match self.attempt(number) {
+            let found = match self.tries.get(number, &mut near) {
                 Some(attempt) => {
                     self.recovery.unjudged.contains(&number).then_some(InHand { number, attempt })
                 }
