@@ -319,7 +319,7 @@ fn a_full_disk_takes_every_end_whatever_its_lines_say() {
             let reference = Some("r".repeat(reference_bytes));
             market
                 .escrow
-                .settle(Settlement { reference, ..Settlement::new(&format!("{nth:id_bytes$}"), legs) })
+                .settle(Settlement { reference, ..Settlement::new(format!("{nth:id_bytes$}"), legs) })
         };
         let settling = Vec::from_iter((0..400).map(settle));
         world.run();
