@@ -44,6 +44,9 @@ Times are from `bench settle` with 100,000 accounts, on a machine with a load of
 The three parts of the second row were built together. In a profile after the first row, the escrow's module was a tenth of the kernels' time, or 5 to 6 µs: a seventh of that
 sealing, and no other function over 7%. The kernel's own work for its IDs and its calls is not in that.
 
+Later, with the ledger's batch rows and the kernel's changes too, three runs side by side at a load of 60 gave these swaps for a core's second, twice: 6,800 and 5,600 before
+all of it, 16,700 and 14,300 after, and 11,000 and 9,800 with `--upkeep`. So export and pruning still cost a third of what a core can do.
+
 ## Wrong guesses
 
 - That a batch which is sent at once is cheapest. With eleven ledgers, batches of a few dozen made 22 messages each, and a crank for each answer. That was no fewer cranks than with no batches.
