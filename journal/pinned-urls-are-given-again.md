@@ -42,3 +42,7 @@ Each teller, desk and reader gets a random ID in its deed, and the log's `Revoke
 The boots of 0.7 name no list, so restoring one of their backups always suspends URLs. At first that also kept back every later pin, though all lists since the pin were whole.
 A boot that ended before a pin cannot have revoked it. Giving each deed its earlier boots would say so exactly, but grows with every restart. So a restore that lacks only lists of 0.7 has one
 shared doubt, and a deed carries that if no copy could run 0.7 any more at its pin.
+
+The first version took every boot of 0.7 to be earlier than such a pin. But an operator can go back to 0.7 with its backup, and withdraw there the URL that a teller was made with.
+If that line was lost, as on a full disk, the next restore gave the teller again. So only a boot that is listed before every deed counts as early. After a return to 0.7, no backup of 0.7 gives a URL again.
+The order is that of the restoring copy's file, which misleads if that copy had missed every deed until 0.7 ran again.

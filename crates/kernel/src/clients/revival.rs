@@ -24,7 +24,7 @@ use crate::{
 const NONCE_BYTES: usize = 24;
 /// The head of a CBOR array of one.
 const ONE_ARGUMENT: u8 = 0x81;
-/// Stands among the doubts for every boot that lacked only lists of release 0.7. Those cannot name a later pin.
+/// Stands among the doubts for every boot that lacked only lists of release 0.7 from before every pin.
 pub(crate) const DOUBT_OF_0_7: u64 = 0;
 
 #[derive(Serialize, Deserialize)]

@@ -37,8 +37,9 @@ pub(super) fn whole_list_id(dir: &Dir) -> Result<String> {
 pub(super) struct Coverage {
     /// Every boot that is named. One of an earlier release has no list.
     lists: BTreeMap<u64, Option<String>>,
-    /// Those that came as far as a [`Line::Listed`].
-    listed: BTreeSet<u64>,
+    /// Those whose [`Line::Listed`] comes before every [`Line::Deed`].
+    before_deeds: BTreeSet<u64>,
+    has_deed: bool,
     /// Those whose lists lack lines.
     holed: BTreeSet<u64>,
     /// By the boot of a restored store, those whose loss it has dealt with.
@@ -62,8 +63,9 @@ impl Coverage {
             Line::Holed(boots) => self.holed.extend(boots),
             Line::Listed(boot) => {
                 self.lists.entry(boot).or_default();
-                self.listed.insert(boot);
+                self.before_deeds.extend((!self.has_deed).then_some(boot));
             }
+            Line::Deed(_) => self.has_deed = true,
             Line::Follows { ends, .. } => {
                 for (boot, _) in ends {
                     self.lists.entry(boot).or_default();
@@ -73,9 +75,10 @@ impl Coverage {
         }
     }
 
-    /// Any later release has its [`Line::Led`] in the file before that line.
-    pub fn is_of_0_7(&self, boot: u64) -> bool {
-        self.listed.contains(&boot) && !self.settled.contains_key(&boot)
+    /// Whether it was of release 0.7, which has no [`Line::Led`], and came before every pin. That release can also run
+    /// after a pin, on one of its own backups.
+    pub fn is_of_0_7_before_pins(&self, boot: u64) -> bool {
+        self.before_deeds.contains(&boot) && !self.settled.contains_key(&boot)
     }
 
     pub fn boots_listed_in(&self, list: &str) -> Vec<u64> {

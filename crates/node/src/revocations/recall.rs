@@ -120,7 +120,7 @@ impl Shared {
             kernel.suspend_urls(&format!(
                 "a {FILE} of the time after the backup is lost, is a copy, or is not whole"
             ));
-            if unlisted.iter().all(|&boot| coverage.is_of_0_7(boot)) {
+            if unlisted.iter().all(|&boot| coverage.is_of_0_7_before_pins(boot)) {
                 kernel.narrow_doubt_to_0_7();
             }
         }
