@@ -214,9 +214,37 @@ fn a_hub_that_recovers_on_0_7_nets_a_split_off_ledgers_legs_at_that_ledger_once_
         let before = nets(&scheme);
         assert_eq!(before[0], ("annex".into(), 500));
         scheme.restore(&backups);
+        // Version 0.7 cannot read the whole log, so the escrow recovers only after its upgrade.
+        assert!(scheme.centre.hub.window(None).wait().is_err(), "0.7 has counted again");
         upgrade_the_centre(&scheme);
-        // Version 0.7 cannot read the whole log, so the escrow recovers only now.
         world.advance(A_WHILE);
         assert_eq!(nets(&scheme), before, "a leg counts at another ledger, with {closed} closed");
+    }
+}
+
+#[test]
+fn a_window_that_0_7_closed_stands_and_the_next_carries_its_split_off_legs_once_if_it_was_counted_again() {
+    for is_restored in [false, true] {
+        let world = sandboxed();
+        let scheme = old_scheme_with(&world, ESCROW);
+        crate::splits::split_north(&scheme);
+        let (Centre { kernel, hub, .. }, backups) = (scheme.centre, scheme.back_up(HUB));
+        scheme.pay(1, "gas", "di@north", 30);
+        let closed = hub.close_window(1).wait().unwrap();
+        if is_restored {
+            world.restore(kernel, &backups[0].1);
+        }
+        // A hub of 0.7 counts it again, by the names of today's escrow.
+        world.upgrade(kernel, "escrow", built::ESCROW, ()).unwrap();
+        world.advance(A_WHILE);
+        scheme.pay(1, "rent", "di@north", 500);
+        upgrade(&scheme, HUB);
+        world.advance(A_WHILE);
+        let carried = if is_restored { 30 } else { 0 };
+        let mut expected =
+            vec![("annex".into(), 500 + carried), ("north".into(), -carried), ("south".into(), -500)];
+        expected.retain(|it| it.1 != 0);
+        assert_eq!(nets(&scheme), expected);
+        assert_eq!(hub.window(Some(1)).wait().unwrap(), closed);
     }
 }
