@@ -189,3 +189,15 @@ async fn a_lost_url_that_only_other_copies_list_is_named() {
 
     assert_eq!(lost(&at).await, [id(&made)]);
 }
+
+#[tokio::test]
+#[should_panic = "a first try is refused"]
+async fn known_issue_a_random_key_that_looks_dated_is_taken_for_a_repeat_after_a_restore() {
+    let mut shop = Workshop::new();
+    let (network, at) = create(&mut shop).await;
+    at.ok("backup saved").await;
+    restore(&network, &at, "saved").await;
+    at.ok("call ledger open_accounts 901 1 5 --key 00c3f19a52be6d04e8a1b7f2395cd6e0").await;
+    let told = at.run("call ledger open_accounts 902 1 5 --key 00c3f19a52be7d04e8a1b7f2395cd6e0").await;
+    assert!(!told.err.contains("KeyLost"), "a first try is refused");
+}

@@ -226,6 +226,28 @@ async fn a_backup_from_a_boot_of_0_7_gives_back_what_was_pinned_since_the_upgrad
 }
 
 #[tokio::test]
+async fn a_boot_of_0_7_that_came_after_a_pin_may_have_taken_it_back() {
+    let bank = Bank::new().await;
+    let (own, list) = (bank.network.slots()[0], bank.at.0.join("urls.revoked"));
+    let (teller, boots) =
+        (bank.teller(1).await, || fs::read_to_string(&list).unwrap().matches("listed").count());
+    let (before, earlier_boots) = (fs::read_to_string(&list).unwrap(), boots());
+    bank.recover("saved").await;
+    eventually("it had listed its boot", async || boots() > earlier_boots).await;
+    bank.at.ok(format_args!("url revoke {teller} --yes")).await;
+    bank.network.kill(own);
+    // That release names no file, and says nothing of a line that it could not write.
+    let lines = fs::read_to_string(&list).unwrap();
+    let kept = lines[before.len()..].lines().filter(|line| line.starts_with(r#"{"listed":"#));
+    fs::write(&list, format!("{before}\n{}", Vec::from_iter(kept).join("\n"))).unwrap();
+
+    bank.restore("saved").await;
+    bank.at.ok("url keep --yes").await;
+    assert_eq!(bank.lost().await, [id(&teller)]);
+    bank.assert_ended(&teller, "UnknownUrl").await;
+}
+
+#[tokio::test]
 async fn a_vat_that_was_deployed_after_the_backup_is_asked_once_it_has_its_key_again() {
     let bank = Bank::new().await;
     let at = &bank.at;
@@ -273,4 +295,13 @@ async fn a_copy_whose_list_is_read_late_only_delays_it() {
     drop(fs::remove_file(late.with_file_name("urls.unlisted")));
     network.start(copy(2)).unwrap();
     at.until(format_args!("call {url} summary"), "accounts").await;
+}
+
+#[tokio::test]
+#[should_panic = "it is lost"]
+async fn known_issue_a_pinned_mandate_dies_in_a_restore() {
+    let bank = Bank::new().await;
+    bank.pinned(r#"ledger mandate '"other"' '{"debit":[[1,2]],"limit":99}'"#).await;
+    bank.recover("saved").await;
+    assert!(bank.lost().await.is_empty(), "it is lost");
 }

@@ -364,3 +364,13 @@ fn a_later_crank_that_fails_fails_the_items_that_are_open() {
     assert_eq!(answered.wait().unwrap().0, 1);
     assert_eq!([bad, behind].map(failure), [(Code::Threw, Effect::Ran); 2]);
 }
+
+#[test]
+#[should_panic = "it is still open"]
+fn known_issue_an_item_that_its_vat_keeps_and_never_answers_is_never_overdue() {
+    let world = World::new();
+    let (_, till) = till(&world);
+    let calls = take(till, [Then::Wait; 2]);
+    world.advance(Duration::from_secs(120));
+    assert!(calls.iter().all(|call| call.poll().is_some()), "it is still open");
+}

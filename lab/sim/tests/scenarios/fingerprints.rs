@@ -59,12 +59,12 @@ fn a_broken_reference_that_is_dropped_and_comes_again_has_its_old_fingerprint() 
 #[test]
 fn a_reference_that_came_before_its_home_was_listed_keeps_its_fingerprint() {
     for is_dropped in [false, true] {
-        keeps_its_fingerprint(is_dropped);
+        keeps_its_fingerprint(Setup::default(), is_dropped);
     }
 }
 
-fn keeps_its_fingerprint(is_dropped: bool) {
-    let (mut world, [home, holder, giver]) = World::of(1);
+fn keeps_its_fingerprint(setup: Setup, is_dropped: bool) {
+    let (mut world, [home, holder, giver]) = World::with_setup(1, setup);
     world.leave_off_roster(holder.kernel, Some(home.kernel));
     let (object, root) = (world.share_object(home, giver), world.introduce(holder, giver));
     give(&mut world, giver, root, object);
@@ -118,4 +118,12 @@ fn fingerprints_that_were_given_by_the_rules_of_0_7_last() {
     objects.iter().for_each(|&object| world.forget(holder, object));
     world.run_for_ms(1000);
     assert_eq!(give_all(&mut world), before);
+}
+
+#[test]
+#[should_panic = "it has another fingerprint"]
+fn known_issue_by_the_rules_of_0_7_a_reference_that_came_before_its_home_gets_another_fingerprint() {
+    let mut setup = Setup::default();
+    setup.store.may_raise_format = || false;
+    keeps_its_fingerprint(setup, true);
 }
