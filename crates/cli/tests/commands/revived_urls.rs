@@ -8,7 +8,7 @@ use vatkeep_local::{Network, Options, Slot};
 use crate::dropped::pays;
 use crate::harness::{At, Workshop, World, eventually};
 use crate::remote::{Person, open_port};
-use crate::revocations::{answer, id, reader};
+use crate::revocations::{answer, id, reader, until_listed};
 
 /// An escrow and its ledger, whose directory is at another kernel. The backup `saved` has nothing that was given out.
 struct Bank {
@@ -206,6 +206,7 @@ async fn a_list_that_may_lack_a_revocation_gives_nothing_back_even_to_a_later_ba
 #[tokio::test]
 async fn a_backup_from_a_boot_of_0_7_gives_back_what_was_pinned_since_the_upgrade() {
     let bank = Bank::new().await;
+    until_listed(&bank.at, "listed").await;
     let (own, list) = (bank.network.slots()[0], bank.at.0.join("urls.revoked"));
     bank.network.kill(own);
     // That release lists a boot, and does not say in which file.
@@ -228,6 +229,7 @@ async fn a_backup_from_a_boot_of_0_7_gives_back_what_was_pinned_since_the_upgrad
 #[tokio::test]
 async fn a_boot_of_0_7_that_came_after_a_pin_may_have_taken_it_back() {
     let bank = Bank::new().await;
+    until_listed(&bank.at, "listed").await;
     let (own, list) = (bank.network.slots()[0], bank.at.0.join("urls.revoked"));
     let (teller, boots) =
         (bank.teller(1).await, || fs::read_to_string(&list).unwrap().matches("listed").count());
