@@ -7,11 +7,14 @@ use std::hash::Hasher;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
-use vatkeep_abi::{Handle, Host, Key, MapId, SCHEMA_MAP, Value};
+use vatkeep_abi::{Handle, Host, Key, MapId, SCHEMA_MAP, Value, ValueBuf};
 
 use crate::history::{host, is_live, sure};
 use crate::js::{Js, Kind, Property};
 
+/// Code of 0.7 saved no constants. So the kernel runs its program on this engine, with this as an upgrade's arguments, and
+/// puts the answer before the real upgrade's arguments. No CBOR begins so.
+pub const MARK: &[u8] = b"\xff";
 const KEY: Key<'static> = Key { object: None, bytes: b"constants" };
 const CHANGES_KEY: Key<'static> = Key { object: None, bytes: b"changed constants" };
 
@@ -41,16 +44,44 @@ fn save(root: Handle, key: Key<'_>, value: &impl Serialize) {
     ));
 }
 
-/// Saves this code's constants, and how they differ from all earlier code's.
-pub fn adopt(root: Handle, constants: impl Iterator<Item = Js>) {
+fn constants() -> BTreeSet<u64> {
     let is_data = |it: &Js| matches!(it.kind(), Kind::Array | Kind::Plain | Kind::Bytes);
-    let new: BTreeSet<u64> = constants.filter(is_data).map(digest).collect();
-    if let Some(old) = load::<BTreeSet<u64>>(root, KEY).filter(|old| *old != new) {
+    crate::identity::constants().into_iter().filter(is_data).map(digest).collect()
+}
+
+/// The answer to [`MARK`].
+pub fn tell() -> ValueBuf {
+    let body = postcard::to_extend(&constants(), MARK.to_vec()).expect("memory does not fail");
+    ValueBuf { body, refs: Vec::new() }
+}
+
+/// The constants of the last code that saved its own, and then those that it takes from before an upgrade's arguments.
+pub fn former(root: Handle, args: &mut Value<'_>) -> Result<Vec<BTreeSet<u64>>, String> {
+    let mut former = Vec::from_iter(load(root, KEY));
+    if let Some((told, rest)) = args.body.strip_prefix(MARK).and_then(|it| postcard::take_from_bytes(it).ok())
+    {
+        former.push(told);
+        args.body = rest;
+    }
+    let is_waived = crate::vat::vat().program.waivers.unchecked.iter().any(|place| place == "constants");
+    if former.is_empty() && !is_waived && !constants().is_empty() {
+        return Err("the old code's constants cannot be read, so a stored copy of one that has changed would be taken \
+                    for another value. That takes a kernel of 0.8 and code of 0.7, so upgrade to those first. Or, if no \
+                    constant that the vat has stored has changed, list \"constants\" in the root's `static unchecked`"
+            .into());
+    }
+    Ok(former)
+}
+
+/// Saves this code's constants, and how they differ from all earlier code's.
+pub fn adopt(root: Handle, mut versions: Vec<BTreeSet<u64>>) {
+    versions.push(constants());
+    for (old, new) in versions.iter().zip(&versions[1..]).filter(|(old, new)| old != new) {
         let Changes { gone, added } = load(root, CHANGES_KEY).unwrap_or_default();
-        let changes = Changes { gone: &(&gone | &old) - &new, added: &(&added & &new) | &(&new - &old) };
+        let changes = Changes { gone: &(&gone | old) - new, added: &(&added & new) | &(new - old) };
         save(root, CHANGES_KEY, &changes);
     }
-    save(root, KEY, &new);
+    save(root, KEY, &versions[versions.len() - 1]);
 }
 
 /// A replay has passed this comparison already, whatever later upgrades have changed.

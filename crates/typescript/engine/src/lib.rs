@@ -48,6 +48,9 @@ extern "C" fn vatkeep_alarms_on_restore() {}
 extern "C" fn vatkeep_sdk_0_7() {}
 
 #[unsafe(no_mangle)]
+extern "C" fn vatkeep_former_constants() {}
+
+#[unsafe(no_mangle)]
 extern "C" fn vatkeep_crank_v1(delivery_bytes: usize) {
     vatkeep_guest::run(delivery_bytes, |delivery, host| match delivery {
         Delivery::Start { args } if !vat::is_loaded() => {
@@ -130,12 +133,16 @@ fn crank(delivery: Delivery<'static>) -> Result<End, End> {
             let constructor = root_class.method("constructor").expect("every class has one").method;
             let end = call::drive(root_class, constructor, made, false);
             if let (End::Return(_), Ok(root)) = (&end, made) {
-                upgrade::adopt(objects::own(root).handle, false).map_err(refuse)?;
+                let root = objects::own(root).handle;
+                upgrade::adopt(root, false).map_err(refuse)?;
+                changed::adopt(root, Vec::new());
             }
             end
         }
-        Delivery::Upgrade { root, args } => {
+        Delivery::Upgrade { args, .. } if args.body == changed::MARK => End::Return(changed::tell()),
+        Delivery::Upgrade { root, mut args } => {
             upgrade::adopt(root, true).map_err(refuse)?;
+            changed::adopt(root, changed::former(root, &mut args).map_err(refuse)?);
             hook(root_class, root, "onUpgrade", &arguments(root_class, "onUpgrade", args)?)
                 .unwrap_or_else(done)
         }

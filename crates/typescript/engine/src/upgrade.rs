@@ -53,7 +53,6 @@ pub fn adopt(root: Handle, is_upgrade: bool) -> Result<(), String> {
     }
     let body = postcard::to_extend(&saved, FORMAT.to_vec()).expect("memory does not fail");
     sure(host().map_set(map, key(SCHEMA_KEY), Some(Value { body: &body, refs: &[] })));
-    crate::changed::adopt(root, crate::identity::constants().into_iter());
     let takes_over = vat().classes.iter().any(|class| class.method("onTakeOver").is_some());
     sure(host().map_set(map, key(TAKE_OVER_KEY), takes_over.then_some(Value { body: NULL_BODY, refs: &[] })));
     Ok(())

@@ -214,3 +214,20 @@ fn a_stored_copy_is_not_told_in_silence_from_a_constant_that_upgrades_have_chang
         assert_eq!(desk.ask("others", ()), serde_json::json!([false, false, false]));
     }
 }
+
+#[test]
+fn a_stored_copy_is_not_told_in_silence_from_a_constant_that_the_upgrade_from_0_7_changes() {
+    let with = |usual| {
+        let source = include_str!("../fixtures/shop.ts").replace("{ card: 1 }", usual);
+        crate::build_files(&[("shop.ts", source.as_bytes())]).unwrap()
+    };
+    let (world, [kernel, _]) = world();
+    let shop = deploy(&world, kernel, include_bytes!("../fixtures/shop-0.7.0.wasm"));
+    shop.ask("keep", ());
+    world.upgrade(kernel, "vat", &with("{ card: 5 }")[..], (5,)).expect_err("a note is a string");
+    for usual in ["{ card: 2 }", "{ card: 3 }"] {
+        world.upgrade(kernel, "vat", &with(usual)[..], (usual,)).unwrap();
+        shop.fails("isUsual", (), Code::Trapped, "stored as a copy");
+        assert_eq!(shop.ask("others", ()), serde_json::json!([false, usual]));
+    }
+}

@@ -33,6 +33,11 @@ impl VatStep<'_> {
                 None => self.runner.codes.push((id, true)),
             }
         }
+        let told = match cause {
+            Cause::Upgrade { args } => self.with_former_constants(vat, module, args),
+            _ => None,
+        };
+        let cause = told.as_ref().map_or(cause, |args| Cause::Upgrade { args });
         let ran = self.crank(vat, code, cause, ReplyTo::Nobody).map_err(AdminError::from);
         if matches!(ran, Ok(Err(_))) {
             self.unload_unused_code();

@@ -17,6 +17,14 @@ pub(super) fn split(module: &[u8]) -> Option<(&[u8], &[u8])> {
     Some(module.split_at(before_section / CUT_BYTES * CUT_BYTES))
 }
 
+/// Exactly the interpreter, and the section of the program, which ends the module.
+pub(super) fn parts(module: &[u8]) -> Option<(&[u8], &[u8])> {
+    let name = memchr::memmem::find(module, SECTION)?;
+    // The section's ID takes a byte, and its length one for every seven bits.
+    let header_bytes = 2 + (module.len() - name).ilog2() as usize / 7;
+    Some(module.split_at(name.checked_sub(header_bytes)?))
+}
+
 pub(super) fn program_row(interpreter: CodeNo, rest: &[u8]) -> Vec<u8> {
     [PROGRAM_ROW, &interpreter.0.to_le_bytes(), rest].concat()
 }

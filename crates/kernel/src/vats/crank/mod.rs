@@ -7,6 +7,7 @@ mod adoption;
 mod apply;
 mod aside;
 mod code;
+mod constants;
 mod delivery;
 mod draft;
 mod entries;
