@@ -199,7 +199,7 @@ pub trait Host {
         args: Value<'_>,
         span_ms: u64,
     ) -> Result<Handle, Fault>;
-    /// The rejected promise that [`Host::call_expiring`] would give, if that outbox is too far behind. It sends nothing.
+    /// The rejected promise that [`Host::call_expiring`] would give, if that outbox is full or too far behind. It sends nothing.
     fn refusal_if_late(&mut self, _target: Handle, _span_ms: u64) -> Result<Option<Handle>, Fault> {
         Ok(None)
     }

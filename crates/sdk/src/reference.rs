@@ -299,8 +299,8 @@ impl<T> Clone for Expiring<T> {
 impl<T> Copy for Expiring<T> {}
 
 impl<T> Expiring<T> {
-    /// Fails as a call would, if the way to the target's kernel is too far behind for its span. It sends nothing, so work that
-    /// needs several kernels can be refused before any of them has heard of it.
+    /// Fails as a call would, if the way to the target's kernel is full, or too far behind for its span. It sends nothing, so work
+    /// that needs several kernels can be refused before any of them has heard of it.
     pub fn check(self) -> crate::Result<()> {
         trace_use(self.target.0, 0);
         let refusal: Option<Promise<()>> = history::own_step(|| {

@@ -73,7 +73,13 @@ impl From<FirstLedger> for OldLedger {
 
 impl From<OldLedger> for Ledger {
     fn from(old: OldLedger) -> Self {
-        Self { accounts: Map::new(), open: Map::new(), ended: old.counts.ended }
+        Self {
+            accounts: Map::new(),
+            open: Map::new(),
+            batches: Map::new(),
+            taken: Map::new(),
+            ended: old.counts.ended,
+        }
     }
 }
 
@@ -82,7 +88,49 @@ pub struct Ledger {
     accounts: Map<u64, Account>,
     #[map(name = "held")]
     open: Map<(u32, u64), Bytes>,
+    #[map(name = "batches")]
+    batches: Map<(u32, u64), Shares>,
+    /// The tries of those that have ended.
+    #[map(name = "taken_from_batches")]
+    taken: Map<u64, ()>,
     ended: u64,
+}
+
+/// The reserves of one message, under the number of the last.
+#[record(compact)]
+struct Shares {
+    first: u64,
+    since: Time,
+    first_hold: u64,
+    mandate: Option<String>,
+    /// For each, its number less the first, and where its entry begins.
+    slots: Bytes,
+    entries: Bytes,
+}
+
+impl Shares {
+    fn slots(&self) -> &[[u8; 6]] {
+        self.slots.as_chunks().0
+    }
+
+    fn entry(&self, number: u64) -> Option<&[u8]> {
+        let offset = u32::try_from(number.checked_sub(self.first)?).ok()?.to_le_bytes();
+        let [.., low, high] = *self.slots().iter().find(|slot| slot.starts_with(&offset))?;
+        Some(&self.entries[u16::from_le_bytes([low, high]).into()..])
+    }
+}
+
+impl Ledger {
+    fn take_hold(&mut self, number: u64) -> Option<Share> {
+        let unpack = |row: &[u8]| postcard::from_bytes(row).expect("its row begins with that");
+        if let Some(held) = self.open.remove(&(1, number)) {
+            return Some(unpack(&held));
+        }
+        let (_, batch) =
+            self.batches.iter_from(&(1, number)).next().filter(|_| !self.taken.contains(&number))?;
+        self.taken.insert(&number, &());
+        batch.entry(number).map(unpack)
+    }
 }
 
 impl Vat for Ledger {
@@ -97,7 +145,9 @@ impl Vat for Ledger {
 impl Ledger {
     /// An account's money, and how many holds are open and have ended.
     pub fn books(&self, account: u64) -> (Money, usize, u64) {
-        (self.accounts.get(&account).unwrap().balance, self.open.iter().count(), self.ended)
+        let in_batches: usize = self.batches.iter().map(|(_, batch)| batch.slots().len()).sum();
+        let open = self.open.iter().count() + in_batches - self.taken.iter().count();
+        (self.accounts.get(&account).unwrap().balance, open, self.ended)
     }
 }
 
@@ -120,8 +170,7 @@ impl Door {
         for item in wire::items(&batch) {
             let Item::End { number, end: End::Committed, .. } = item? else { bail!("only commits come") };
             self.ledger.update(|ledger| {
-                let held = ledger.open.remove(&(1, number)).expect("each commit comes once");
-                for leg in postcard::from_bytes::<Share>(&held).expect("its row begins with that").moves {
+                for leg in ledger.take_hold(number).expect("each commit comes once").moves {
                     ledger.ended += 1;
                     ledger.accounts.update(&leg.account, |account| account.balance.cents += leg.amount);
                 }

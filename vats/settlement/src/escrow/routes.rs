@@ -37,16 +37,15 @@ pub(super) struct Atlas {
     pub tellers: Vec<(Ref<Teller>, Scope)>,
     /// Each is ready, and comes after the hash of its name.
     links: Vec<(u32, String, Rc<Link>)>,
-    /// Links that are not too far behind for this timeout, or any longer one.
+    /// Links that have room, and are not too far behind for this timeout, or any longer one.
     timely: Vec<(Rc<Link>, u64)>,
 }
 
 impl Atlas {
     /// For a try whose reserves leave with others', too late to refuse its client.
     pub fn check_links(&mut self, attempt: &Try, links: &[Rc<Link>]) -> Result<()> {
-        let span_ms = attempt.terms.timeout_ms;
-        for link in links.iter().filter(|link| link.is_remote && link.flow == Flow::Open && !attempt.has_when)
-        {
+        let span_ms = if attempt.has_when { u64::MAX } else { attempt.terms.timeout_ms };
+        for link in links.iter().filter(|link| link.is_remote && link.flow == Flow::Open) {
             if !self.timely.iter().any(|(known, least_ms)| Rc::ptr_eq(known, link) && *least_ms <= span_ms) {
                 link.door().with_expiry(Duration::from_millis(span_ms)).check()?;
                 if self.timely.len() < MOST_KNOWN {

@@ -145,6 +145,17 @@ impl<G: Ground> Crank<'_, G> {
         })
     }
 
+    /// Why a short send would be refused. It takes none of the room.
+    fn lack_of_room(&mut self, target: Handle) -> Result<Option<Code>, Fault> {
+        let (queued, in_outboxes) = (self.draft.queued.clone(), self.draft.queued_in_outboxes);
+        let room = self.ground.make_room(self.draft, target, 0)?;
+        for (place, (_, load)) in self.draft.queued.iter_mut().enumerate() {
+            *load = queued.get(place).map(|it| it.1).unwrap_or_default();
+        }
+        self.draft.queued_in_outboxes = in_outboxes;
+        Ok(room.err())
+    }
+
     fn threw(&mut self, message: &str, data: &[u8]) -> Result<Rejection, Fault> {
         if data.len() > MAX_TEXT_BYTES {
             return fault(format!("an error's data is over {MAX_TEXT_BYTES} bytes"));
@@ -512,7 +523,11 @@ impl<G: Ground> Host for Crank<'_, G> {
     }
 
     fn refusal_if_late(&mut self, target: Handle, span_ms: u64) -> Result<Option<Handle>, Fault> {
-        let Some(refusal) = self.ground.refuse_if_late(self.draft, target, span_ms)? else { return Ok(None) };
+        let refusal = match self.ground.refuse_if_late(self.draft, target, span_ms)? {
+            None => self.lack_of_room(target)?.map(undeliverable),
+            late => late,
+        };
+        let Some(refusal) = refusal else { return Ok(None) };
         self.charge(CALL_BYTES)?;
         self.draft.refusal = Some(refusal.code);
         let result = PromiseId(self.ground.draw_id());
