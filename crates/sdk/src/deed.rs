@@ -20,11 +20,13 @@ impl<T: Object> Ref<T> {
     }
 
     /// `None` unless this is an unrevoked `T` of this vat that has one. It traps if that is no `D`.
-    pub fn deed<D: DeserializeOwned>(self) -> Option<D> {
-        trace_use(self.handle(), T::CLASS);
+    ///
+    /// Neither this nor the next is a method, which would hide the stub of a vat's own method of that name.
+    pub fn deed<D: DeserializeOwned>(this: Self) -> Option<D> {
+        trace_use(this.handle(), T::CLASS);
         let body = history::own_step(|| {
-            stored::is_own(self.handle(), T::CLASS).then_some(())?;
-            crank::host(|host| Ok(host.map_get(self.deeds(), KEY)?.map(|it| Bytes::from(it.body))))
+            stored::is_own(this.handle(), T::CLASS).then_some(())?;
+            crank::host(|host| Ok(host.map_get(this.deeds(), KEY)?.map(|it| Bytes::from(it.body))))
         })?;
         Some(cbor::decode(Value { body: &body, refs: &[] }).expect("the deed is of another type"))
     }
@@ -34,8 +36,8 @@ impl<T: Object> Ref<T> {
     ///
     /// It must begin with [`check_is_kernel`]. A deed may come more than once, and its object may be in the backup, so a vat
     /// that revokes such objects must do so by something that the deed has.
-    pub fn revives(self) {
-        self.grant_as(REVIVE_GRANT);
+    pub fn revives(this: Self) {
+        this.grant_as(REVIVE_GRANT);
     }
 
     fn deeds(self) -> MapId {

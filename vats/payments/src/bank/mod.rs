@@ -355,13 +355,13 @@ impl Vat for Bank {
             newcomers: Map::new(),
         });
         Ref::new(Counter { bank: this }).grant_as(GRANT);
-        Ref::new(Counter { bank: this }).revives();
+        Ref::revives(Ref::new(Counter { bank: this }));
         this.wake_at_group_end();
         Ok(this)
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
-        Ref::new(Counter { bank: this }).revives();
+        Ref::revives(Ref::new(Counter { bank: this }));
         this.update(|bank| (bank.reviving, bank.spelt) = (Some((None, None)), Some(String::new())));
         this.read(|bank| bank.history).update(History::note_upgrade);
         this.read(|bank| bank.is_ready().then(|| bank.place.party.call::<()>("resume_offers", ())));

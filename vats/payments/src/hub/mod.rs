@@ -123,13 +123,13 @@ impl Vat for Hub {
             pause: None,
         });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
-        Ref::new(Switch { hub: this }).revives();
+        Ref::revives(Ref::new(Switch { hub: this }));
         this.wake_at_group_end();
         Ok(this)
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
-        Ref::new(Switch { hub: this }).revives();
+        Ref::revives(Ref::new(Switch { hub: this }));
         this.wake_at_group_end();
         args.finish()
     }

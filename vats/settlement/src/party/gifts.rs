@@ -79,7 +79,7 @@ fn act(role: &impl Role, gift: Gift) {
 
 /// One from before version 0.8 has no deed, and goes by its fingerprint.
 pub(crate) fn id_of<T: Object>(given: Ref<T>) -> u64 {
-    given.deed::<Deed>().map_or_else(|| given.fingerprint(), |deed| deed.id)
+    Ref::deed::<Deed>(given).map_or_else(|| given.fingerprint(), |deed| deed.id)
 }
 
 /// Does nothing unless it is a live `T`.

@@ -29,7 +29,7 @@ impl Escrow {
                 Alarm::new("unreconciled", "").clear("escrow");
             }
             escrow.announce_witnesses();
-            escrow.helpers().1.revives();
+            Ref::revives(escrow.helpers().1);
             crate::party::consult_anew(escrow);
             if escrow.has_old_ledger && !escrow.earlier.survey.contains(&0) {
                 escrow.begin_survey();

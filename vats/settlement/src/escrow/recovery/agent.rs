@@ -18,7 +18,7 @@ impl EscrowAgent {
         let this = Ref::new(Self { escrow });
         this.grant_as(GRANT);
         this.wake_on_restore();
-        this.revives();
+        Ref::revives(this);
         this
     }
 

@@ -71,7 +71,7 @@ impl Ledger {
             } else {
                 currency.inspect(|it| ledger.log(&Act::Currency((*it).to_owned())));
             }
-            ledger.helpers().1.revives();
+            Ref::revives(ledger.helpers().1);
             ledger.ask_again();
             crate::party::consult_anew(ledger);
             ledger.begin_upkeep(this)

@@ -21,7 +21,7 @@ impl LedgerAgent {
         let this = Ref::new(Self { ledger });
         this.grant_as(GRANT);
         this.wake_on_restore();
-        this.revives();
+        Ref::revives(this);
         this
     }
 
