@@ -210,6 +210,49 @@ fn a_start_that_must_send_its_rows_again_is_awaited_for_as_long_as_that_takes() 
     site.assert_has(Time::LATEST, None, &kernel.rows);
 }
 
+/// Restores work that is over 2 s old, and was confirmed after a `mishap` had made a running kernel begin another pass.
+fn lose_the_store_after(mishap: impl FnOnce(&Site, &mut Kernel, &AtomicBool)) {
+    let mut site = Site::new();
+    (site.tuning.quick, site.tuning.rows_bytes, site.tuning.look) = (Duration::ZERO, 1024, 50 * MOMENT);
+    let is_away = Arc::new(AtomicBool::new(false));
+    let refuses = is_away.clone();
+    let bucket = s3::serve(&site, move |request| {
+        if request.starts_with("PUT") && request.contains("/rows/") && !request.contains("/000001-") {
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        s3::error(403).filter(|_| refuses.load(Relaxed))
+    });
+    let bucket = bucket.noting_its_end_in(site.home.path().join("end"));
+    let mut kernel = site.boot_with(&SimDisk::new(1), 1, move || Ok(bucket.clone()));
+    site.assert_has(Time::LATEST, None, &kernel.work(200).catch_up().work(5).catch_up().rows);
+    mishap(&site, &mut kernel, &is_away);
+    eventually("another stream began", || site.streams().len() > 1);
+    eventually("it confirmed", || !kernel.is_awaited());
+    kernel.work(5);
+    std::thread::sleep(Duration::from_millis(2100));
+    site.assert_has(Time::LATEST, None, &kernel.rows);
+}
+
+#[test]
+#[should_panic = "the restored rows differ"]
+fn known_issue_a_running_kernel_confirms_while_it_sends_its_rows_again_after_an_outage() {
+    lose_the_store_after(|_, kernel, is_away| {
+        is_away.store(true, Relaxed);
+        // More than the log keeps.
+        kernel.work(3000);
+        is_away.store(false, Relaxed);
+    });
+}
+
+#[test]
+#[should_panic = "the restored rows differ"]
+fn known_issue_a_running_kernel_confirms_while_it_sends_its_rows_again_after_a_lost_object() {
+    lose_the_store_after(|site, _, _| {
+        let (_, end) = site.archive.noted_end().unwrap().unwrap();
+        fs::remove_file(site.path(Name::Log(end.stream, end.number))).unwrap();
+    });
+}
+
 #[test]
 fn a_start_is_awaited_until_the_archive_has_the_backlog_but_not_by_one_that_is_new_or_away() {
     let (mut site, disk) = (Site::new(), SimDisk::new(1));
