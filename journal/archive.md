@@ -76,6 +76,25 @@ The probe of the disk writes everything before it syncs, so it understates the d
 The worst lag was 1.07 s. At 5,000 swaps a second the leader's CPU for each went from 258.6 to 266.5 µs, or 3.1%. The p99 went from 12.04 to 13.45 ms, which misses the 5%, though 10 s of each
 cannot tell that from noise. The run took 134 s, so the default is now half as many settlements.
 
+## Whether a running kernel waits for a second pass
+
+A start confirms nothing until the archive could restore it. A running kernel can lose its base too: when an outage outlasts the kept log, or an object goes. It then sends all its rows and goes on
+confirming, and a store that is lost before the pass ends takes all that work with it. That is E18. Two tests show it, with 0.5 s for each request of rows.
+
+The promise of 2 s holds "provided that the archive took each request within 1 s", "from the end of the first pass". An outage breaks that proviso, though a reader may well take it to start afresh
+when the archive is back. A lost object does not break it, so there the promise is broken by its own words.
+
+| Option | Gains | Costs |
+|---|---|---|
+| Wait as a start does ([patch](alternatives/await-every-pass.patch), six lines) | With it, both tests restore everything | The archive's return stops payments for a whole pass, at a time that no one chose. By arithmetic, 100 GB take 3.6 minutes at the 459 MB a second above, and 13 minutes at 1 Gbit/s. One deleted object does the same. |
+| Wait only after a lost object | The case that breaks the words, once the loss is found | The same stop. The minute or hour before the loss is found stays open. |
+| Send first the log, then the rows | Nothing. The log is already sent throughout, but restores nothing without a base. | |
+| After an outage, send only the rows that changed in the gap; after a loss, only what that object held | A shorter pass | A new kind of base, and a record of changed keys that outlives the log. Work is still confirmed unprotected, or not at all, while it runs. Not built. |
+| Go on, with an alarm (chosen) | No fault of the archive stops a running kernel | E18 stays open |
+
+No option restores work from before the pass's end without the rows, so the choice is only whether to confirm meanwhile. Waiting turns one fault, of the archive, into a certain outage. Going on loses work only
+if every copy is lost too, in that same stretch. This is a trade and not a limit that has no cure, so the row stays among the losses. The patch was tried only on those two tests, and not in a kernel.
+
 ## A wrong guess
 
 The wait for the last entries at a clean stop was first a guard in the function that starts the loop. That function came to return before the loop ran, and a restore after `stop` lacked the last call.
