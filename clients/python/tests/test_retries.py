@@ -109,7 +109,7 @@ def test_a_try_is_given_the_time_that_it_needs(
 ) -> None:
     spent: list[float] = []
 
-    def exchange(_self: object, _verb: str, _path: str, _body: bytes, timeout_s: float, __: object) -> Answer:
+    def exchange(_self: object, _verb: str, _path: str, _body: bytes, timeout_s: float, *_: object) -> Answer:
         spent.append(min(timeout_s, needed_s))
         return (
             Answer(200, {"result": 1})

@@ -55,6 +55,13 @@ def connect(host: str, port: int, timeout_s: float, is_given_up: Callable[[], bo
     raise failure
 
 
+def has_input(sock: "socket.socket | TlsSocket") -> bool:
+    """On a connection that is idle, that can only be its end."""
+    with _Selector() as watching:
+        watching.register(sock, selectors.EVENT_READ)
+        return bool(watching.select(0))
+
+
 def _set_options(sock: socket.socket) -> None:
     sock.setblocking(False)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -77,6 +84,9 @@ class TlsSocket:
         self._tls = _openssl.run(trust.wrap_bio, self._received, self._unsent, False, host)
         self.settimeout, self.setsockopt = plain.settimeout, plain.setsockopt
         self.shutdown, self.close, self.detach = plain.shutdown, plain.close, plain.detach
+
+    def fileno(self) -> int:
+        return self._plain.fileno()
 
     def do_handshake(self) -> None:
         self._finish(self._tls.do_handshake)

@@ -151,6 +151,9 @@ class _Link(HTTPConnection):
     ) -> Answer:
         where = f"{self.host}:{self.port}"
         self.start = None
+        # A try on a connection that has ended would be in doubt, though no kernel could have read it.
+        if self.sock is not None and _sockets.has_input(self.sock):
+            self.close()
         copies = {"Vatkeep-Copies": self._kernel or "*"} if self.sock is None else {}
         try:
             if self.sock is None:

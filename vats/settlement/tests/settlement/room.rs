@@ -76,7 +76,15 @@ fn gathered_settlements_that_find_no_room_wait_in_order_and_later_ones_are_refus
         let group = |first: u32| {
             (Vec::from_iter((first..first + 5).map(|id| market.settle(&id.to_string(), 25))), world.run()).0
         };
-        let calls: Vec<_> = (0..30).flat_map(|nth| group(5 * nth)).collect();
+        let mut calls: Vec<_> = (0..6).flat_map(|nth| group(5 * nth)).collect();
+        // These come while the outbox has room for two messages, and need more.
+        calls.extend((30..55).map(|id: u32| {
+            let mut long = market.swap(&id.to_string(), 25);
+            long.legs[1].memo = Some(vec![0; 100 << 10].into());
+            market.escrow.settle(long)
+        }));
+        world.run();
+        calls.extend((11..30).flat_map(|nth| group(5 * nth)));
         world.advance(Duration::from_secs(cut_s));
         assert_eq!(market.open_holds(0), if cut_s < 60 { 40 } else { 0 });
         world.heal();
