@@ -35,7 +35,12 @@ Each teller, desk and reader gets a random ID in its deed, and the log's `Revoke
 
 **Found on the way.** The test of a skipped log failed because the directory had shut the escrow out. Its request for an epoch, sent before `open_without`, was overtaken by its log, and then raised the epoch past the escrow's. Such a request is now refused.
 
-**Still lost:** pinned mandates, and an arbiter's buyers and sellers, which have no deeds.
+**Mandates.** The log already has each one's terms, and its *generation*, which counts its revocations. So the deed has only the name and generation, and is honoured if the log has that generation in force.
+Terms in the deed would undo a later narrowing. The grant keeps its one object, so none is made twice.
+A ledger that is not yet sure of its log gives no deed: a revocation that comes back later breaks the reference without raising the generation, and a renewal would then revive it.
+
+**Still lost:** those mandates, and an arbiter's buyers and sellers. An arbiter takes a funded deal back from the escrow, but a repeat of its `open` then displaces the earlier parties, and the arbiter has no log to say so.
+A deed would revive a displaced party at the next restore. A cure must bind parties to the settlement's ID and never displace them, or else log that.
 
 ## A backup from before the upgrade
 

@@ -528,3 +528,21 @@ fn a_deal_that_a_restored_arbiter_lacks_can_be_decided_or_else_expires() {
         assert_eq!(sale.spendable(), if ending == "expired" { [500, 0] } else { [450, 50] });
     }
 }
+
+#[test]
+#[should_panic = "it is lost"]
+fn known_issue_a_pinned_buyer_dies_in_a_restore() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+    let legs = vec![Leg::new(teller("east"), 1, -50), Leg::new(teller("west"), 1, 50)];
+    let backup = world.backup(sale.kernels[0]);
+    let buyer = world.remote(sale.arbiter.open("bell", legs).wait().unwrap().buyer).pin();
+    world.advance(DAY);
+    world.restore(sale.kernels[0], &backup);
+    world.advance(DAY / 24);
+    sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
+    world.advance(Duration::from_secs(60));
+    sale.arbiter.deal("bell").wait().unwrap();
+    buyer.release().wait().expect("it is lost");
+}

@@ -1,4 +1,4 @@
-//! A teller, desk or reader that was pinned after the backup works again, unless it was taken back in any way.
+//! A teller, desk, reader or mandate that was pinned after the backup works again, unless it was taken back in any way.
 
 use std::{fs, net::SocketAddr};
 
@@ -300,10 +300,10 @@ async fn a_copy_whose_list_is_read_late_only_delays_it() {
 }
 
 #[tokio::test]
-#[should_panic = "it is lost"]
-async fn known_issue_a_pinned_mandate_dies_in_a_restore() {
+async fn a_pinned_mandate_outlasts_a_restore() {
     let bank = Bank::new().await;
-    bank.pinned(r#"ledger mandate '"other"' '{"debit":[[1,2]],"limit":99}'"#).await;
+    let mandate = bank.pinned(r#"ledger mandate '"other"' '{"debit":[[1,2]],"limit":99}'"#).await;
     bank.recover("saved").await;
-    assert!(bank.lost().await.is_empty(), "it is lost");
+    assert!(bank.lost().await.is_empty());
+    bank.at.ok(format_args!("call {mandate} address")).await;
 }

@@ -79,7 +79,7 @@ impl Escrow {
         Ok(match deed.kind.clone() {
             Kind::Desk => Ref::with_deed(Desk { escrow }, deed).cast(),
             Kind::EscrowReader => Ref::with_deed(EscrowReader { escrow }, deed).cast(),
-            Kind::LedgerReader => bail!("that is no deed of an escrow's"),
+            Kind::LedgerReader | Kind::Mandate { .. } => bail!("that is no deed of an escrow's"),
             Kind::Teller { ledger, debit, rank } => {
                 ensure!(
                     rank != Rank::Payee || self.payees.gifts.contains(&deed.id),

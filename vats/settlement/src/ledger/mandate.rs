@@ -6,7 +6,12 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Acceptance, Act, Ledger, Recalled, migrate::too_old};
-use crate::{Accounts, Cause, Decision, Drift, Page, cause::Reason, check_name, is_default, party::Role};
+use crate::{
+    Accounts, Cause, Decision, Drift, Page,
+    cause::Reason,
+    check_name, is_default,
+    party::{self, Deed, Kind, Role},
+};
 
 /// The mandate that every teller of version 0.3 stands for. It is always revoked.
 pub(super) const OLD_TELLERS: &str = "0.3";
@@ -244,10 +249,33 @@ impl Ledger {
             "the mandate `{name}` has been revoked; only `renew_mandate` takes that back"
         );
         (grant.terms, grant.revoked, grant.may_return) = (terms, false, false);
-        let new = || Ref::new(Mandate { ledger: this, name: Some(name.clone()) });
-        let mandate = *grant.mandate.get_or_insert_with(new);
+        let mandate = *grant.mandate.get_or_insert_with(|| {
+            let mandate = Mandate { ledger: this, name: Some(name.clone()) };
+            let kind = Kind::Mandate { name: name.clone(), generation: grant.generation };
+            // Until it is sure, a revocation may yet come back that ends this reference and leaves its generation.
+            if self.is_sure() { party::give(self, mandate, kind) } else { Ref::new(mandate) }
+        });
         self.change_mandate(&name, &grant);
         Ok(mandate)
+    }
+
+    /// The one object of a mandate, unless it was revoked since the deed. Its terms are the log's, so the deed has none.
+    pub(super) fn give_mandate_again(
+        &mut self,
+        this: Ref<Self>,
+        deed: &Deed,
+        name: &str,
+        generation: u32,
+    ) -> Result<Option<Ref>> {
+        let mut grant = self.mandates.grant(name)?;
+        ensure!(grant.generation >= generation, "the log lacks the renewal of the mandate `{name}`");
+        if grant.revoked || grant.generation > generation {
+            return Ok(None);
+        }
+        let new = || Ref::with_deed(Mandate { ledger: this, name: Some(name.to_owned()) }, deed);
+        let mandate = *grant.mandate.get_or_insert_with(new);
+        self.mandates.grants.insert(name, &grant);
+        Ok(Some(mandate.cast()))
     }
 
     pub(super) fn change_mandate(&mut self, name: &str, grant: &Grant) {

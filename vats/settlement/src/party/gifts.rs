@@ -1,4 +1,4 @@
-//! The desks, readers and tellers that a party gives out.
+//! The desks, readers, tellers and mandates that a party gives out.
 //!
 //! A restore brings back an object that was revoked since its backup, and nothing leads from the log to that object. It
 //! also loses objects, which are made again from their *deeds* if their URLs were pinned. So several objects may be one
@@ -36,6 +36,7 @@ pub(crate) enum Kind {
     EscrowReader,
     LedgerReader,
     Teller { ledger: String, debit: Option<Accounts>, rank: Rank },
+    Mandate { name: String, generation: u32 },
 }
 
 #[record]
@@ -98,7 +99,7 @@ pub(crate) fn revoke_id(role: &impl Role, id: u64) {
 pub(crate) async fn revive<R: Role>(
     this: Ref<R>,
     deed: &Deed,
-    make: impl Fn(&mut R) -> Result<Ref> + Sync,
+    make: impl Fn(&mut R) -> Result<Option<Ref>> + Sync,
 ) -> Result<Option<Ref>> {
     vatkeep_sdk::check_is_kernel()?;
     let party = this.read(R::party);
@@ -112,7 +113,7 @@ pub(crate) async fn revive<R: Role>(
         party.read(|party| party.eras.contains(&deed.era)),
         "the vat cannot tell whether this was revoked, since it lacks the log of that time"
     );
-    this.update(make).map(Some)
+    this.update(make)
 }
 
 impl Party {

@@ -171,3 +171,81 @@ fn a_store_of_0_7_gives_them_again_once_it_is_upgraded_unless_it_has_skipped_the
         assert_eq!([market.pays("c", old_revoked, 1), market.pays("d", kept, 1)], [is_skipped, !is_skipped]);
     }
 }
+
+impl Market<'_> {
+    fn new_mandate(&self, name: &str) -> Ref<vatkeep_settlement::Mandate> {
+        self.pinned(self.ledgers[0].mandate(name, any_terms()))
+    }
+
+    fn pays_under(&self, id: &str, mandate: Ref<vatkeep_settlement::Mandate>, account: u64) -> bool {
+        self.escrow.connect(id, mandate).wait().is_ok_and(|teller| self.pays(id, teller, account))
+    }
+}
+
+#[test]
+fn a_mandate_comes_back_once_and_with_its_last_terms() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, backups) = (market.ledgers[0], back_up(&world, &[market.banks[0]]));
+    let mandate = market.new_mandate("other");
+    let terms = Terms { debit: Accounts::range(1, 1), credit: None, limit: 2 };
+    ledger.mandate("other", terms.clone()).wait().unwrap();
+    restore(&world, &backups);
+    let teller = market.escrow.connect("other", mandate).wait().unwrap();
+    assert!(market.pays("x", teller, 1) && !market.pays("theft", teller, 2));
+    let again = market.pinned(ledger.mandate("other", terms));
+    restore(&world, &backups);
+    assert!(market.pays("y", teller, 1) && !market.pays("over", teller, 1));
+    let live = || [mandate, again].map(|it| world.remote(it).address().wait().is_ok());
+    assert_eq!(live(), [true; 2]);
+    ledger.revoke_given(again.cast()).wait().unwrap();
+    assert_eq!(live(), [false; 2]);
+    restore(&world, &backups);
+    assert_eq!(live(), [false; 2]);
+}
+
+#[test]
+fn a_mandate_that_was_revoked_stays_so_though_its_name_is_renewed() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, backups) = (market.ledgers[0], back_up(&world, &[market.banks[0]]));
+    let ended = ["revoked", "renewed", "dropped", "forgotten"].map(|name| market.new_mandate(name));
+    ["revoked", "renewed"].into_iter().for_each(|name| _ = ledger.revoke_mandate(name).wait().unwrap());
+    let renewed = market.pinned(ledger.renew_mandate("renewed"));
+    ledger.revoke_given(ended[2].cast()).wait().unwrap();
+    market.new_mandate("dropped");
+    world.remote(ended[3]).forget();
+    for _ in 0..2 {
+        restore(&world, &backups);
+        assert_eq!(ended.map(|it| world.remote(it).address().wait().is_ok()), [false; 4]);
+        world.remote(renewed).address().wait().unwrap();
+    }
+    assert!(market.pays_under("x", renewed, 1));
+}
+
+#[test]
+fn no_mandate_comes_back_while_the_directory_is_away_or_once_its_log_was_skipped() {
+    for is_skipped in [false, true] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let (ledger, backups) = (market.ledgers[0], back_up(&world, &[market.banks[0]]));
+        let [revoked, kept] = ["revoked", "kept"].map(|name| market.new_mandate(name));
+        let live = || [revoked, kept].map(|it| world.remote(it).address().wait().is_ok());
+        ledger.revoke_mandate("revoked").wait().unwrap();
+        world.crash(market.home);
+        restore(&world, &backups);
+        assert_eq!(live(), [false; 2]);
+        if is_skipped {
+            ledger.open_without("directory").wait().unwrap();
+        }
+        world.restart(market.home);
+        world.advance(4 * A_WHILE);
+        if is_skipped {
+            // The name is now in force, in the generation that was revoked.
+            market.new_mandate("revoked");
+        }
+        assert_eq!(live(), [false, !is_skipped]);
+        restore(&world, &backups);
+        assert_eq!(live(), [false, !is_skipped]);
+    }
+}

@@ -29,7 +29,7 @@ impl EscrowAgent {
     /// For the kernel.
     pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref>> {
         let root = this.read(|agent| agent.escrow);
-        party::revive(root, &deed, |escrow| escrow.give_again(root, &deed)).await
+        party::revive(root, &deed, |escrow| escrow.give_again(root, &deed).map(Some)).await
     }
 
     /// Tells the ledger that is connected as `own_name` which ledger has another name.

@@ -32,9 +32,10 @@ impl LedgerAgent {
     /// For the kernel.
     pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref>> {
         let ledger = this.read(|agent| agent.ledger);
-        party::revive(ledger, &deed, |_| {
-            ensure!(matches!(deed.kind, Kind::LedgerReader), "that is no deed of a ledger's");
-            Ok(Ref::with_deed(LedgerReader { ledger }, &deed).cast())
+        party::revive(ledger, &deed, |state| match &deed.kind {
+            Kind::LedgerReader => Ok(Some(Ref::with_deed(LedgerReader { ledger }, &deed).cast())),
+            Kind::Mandate { name, generation } => state.give_mandate_again(ledger, &deed, name, *generation),
+            _ => bail!("that is no deed of a ledger's"),
         })
         .await
     }
