@@ -151,9 +151,6 @@ class _Link(HTTPConnection):
     ) -> Answer:
         where = f"{self.host}:{self.port}"
         self.start = None
-        # A try on a connection that has ended would be in doubt, though no kernel could have read it.
-        if self.sock is not None and _sockets.has_input(self.sock):
-            self.close()
         copies = {"Vatkeep-Copies": self._kernel or "*"} if self.sock is None else {}
         try:
             if self.sock is None:
@@ -260,6 +257,9 @@ class Transport:
         # Loading it waits for another thread, where a finalizer may want the lock.
         self._trust(self._current)
         link, finds = self._take()
+        # A try on a connection that has ended would be in doubt, though no kernel could have read it.
+        if link.sock is not None and _sockets.has_input(link.sock):
+            link.close()
         link.is_patient = verb == "POST" and "wait=" not in path
         try:
             answer = link.exchange(verb, path, body, timeout_s, traceparent, first_try)
