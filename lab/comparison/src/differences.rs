@@ -21,7 +21,7 @@ pub struct Known {
 }
 
 /// Each is as narrow as its reason.
-pub const KNOWN: [Known; 2] = [
+pub const KNOWN: [Known; 3] = [
     Known {
         reason: "a `reason` is for people, and its `code` is the same",
         covers: |found| found.field() == "reason" && found.old.is_string() && found.new.is_string(),
@@ -29,6 +29,15 @@ pub const KNOWN: [Known; 2] = [
     Known {
         reason: "a line whose time a restore has lost now gives the span in which it lies",
         covers: |found| found.field() == "between" && found.old.is_null() && found.new.is_array(),
+    },
+    Known {
+        reason: "an old repeat of another escrow's refund is listed only there, since it may be of one that this has pruned",
+        covers: |found| {
+            let is_repeat = |row: &Json| row["code"] == "refunded_before" && row["payer"].is_object();
+            found.what.ends_with("outcomes")
+                && found.new.is_null()
+                && found.old.as_array().is_some_and(|rows| rows.len() == 1 && is_repeat(&rows[0]))
+        },
     },
 ];
 
