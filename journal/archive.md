@@ -79,7 +79,7 @@ cannot tell that from noise. The run took 134 s, so the default is now half as m
 ## Whether a running kernel waits for a second pass
 
 A start confirms nothing until the archive could restore it. A running kernel can lose its base too: when an outage outlasts the kept log, or an object goes. It then sends all its rows and goes on
-confirming, and a store that is lost before the pass ends takes all that work with it. That is E18. Two tests show it, with 0.5 s for each request of rows.
+confirming, and a store that is lost before the pass ends takes all that work with it. That is N22. Two tests show it, with 0.5 s for each request of rows.
 
 The promise of 2 s holds "provided that the archive took each request within 1 s", "from the end of the first pass". An outage breaks that proviso, though a reader may well take it to start afresh
 when the archive is back. A lost object does not break it, so there the promise is broken by its own words.
@@ -90,10 +90,11 @@ when the archive is back. A lost object does not break it, so there the promise 
 | Wait only after a lost object | The case that breaks the words, once the loss is found | The same stop. The minute or hour before the loss is found stays open. |
 | Send first the log, then the rows | Nothing. The log is already sent throughout, but restores nothing without a base. | |
 | After an outage, send only the rows that changed in the gap; after a loss, only what that object held | A shorter pass | A new kind of base, and a record of changed keys that outlives the log. Work is still confirmed unprotected, or not at all, while it runs. Not built. |
-| Go on, with an alarm (chosen) | No fault of the archive stops a running kernel | E18 stays open |
+| Go on, with an alarm (chosen) | No fault of the archive stops a running kernel | The loss stays |
 
 No option restores work from before the pass's end without the rows, so the choice is only whether to confirm meanwhile. Waiting turns one fault, of the archive, into a certain outage. Going on loses work only
-if every copy is lost too, in that same stretch. This is a trade and not a limit that has no cure, so the row stays among the losses. The patch was tried only on those two tests, and not in a kernel.
+if every copy is lost too, in that same stretch. The row was first left among the open losses, as a trade. But waiting does not cure it: a store that is lost during the wait still takes all that was confirmed in the outage, or everything after a lost object.
+The tests pass with the patch only because they lose the store once it confirms again. So it is [a limit](no-cure.md), and only its extent is a choice. The patch was tried only on those two tests, and not in a kernel.
 
 ## A wrong guess
 
