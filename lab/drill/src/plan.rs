@@ -1,9 +1,12 @@
 //! The operations of a workload, in order of arrival. They depend on the file and the seed alone, so every machine
 //! of a drill draws the same ones, and so does a machine that is started again.
 
+mod payments;
+
 use std::collections::VecDeque;
 
 use fastrand::Rng;
+pub use payments::Part;
 use serde::{Deserialize, Serialize};
 
 use crate::workload::{Kind, Stream, Workload};
@@ -63,16 +66,21 @@ pub struct Operation {
     pub release: Option<Micros>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub duplicate: bool,
+    /// For a call to a bank: the kernel of the hub that the bank is meant to have at the arrival.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hub: Option<usize>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returns: Option<Part>,
 }
 
 impl Operation {
     pub fn kernels(&self) -> impl Iterator<Item = usize> {
-        std::iter::once(self.origin).chain(self.legs.iter().map(|leg| leg.kernel))
+        std::iter::once(self.origin).chain(self.legs.iter().map(|leg| leg.kernel)).chain(self.hub)
     }
 
     pub fn links(&self) -> impl Iterator<Item = (usize, usize)> {
         let between_legs = (self.kind == Kind::Handoff).then(|| (self.legs[0].kernel, self.legs[1].kernel));
-        self.legs.iter().map(|leg| (self.origin, leg.kernel)).chain(between_legs)
+        self.legs.iter().map(|leg| (self.hub.unwrap_or(self.origin), leg.kernel)).chain(between_legs)
     }
 }
 
@@ -126,6 +134,7 @@ struct Source<'a> {
     payload: Weights,
     /// The next arrival, until the stream has ended.
     next_s: Option<f64>,
+    returnable: payments::Returnable,
 }
 
 impl<'a> Source<'a> {
@@ -148,6 +157,7 @@ impl<'a> Source<'a> {
             index,
             rng,
             next_s: None,
+            returnable: payments::Returnable::default(),
         };
         source.next_s = source.arrival_after(0.0);
         source
@@ -173,6 +183,9 @@ impl<'a> Source<'a> {
     fn operation(&mut self, id: u64, at_s: f64) -> Operation {
         let (stream, workload, rng) = (self.stream, self.workload, &mut self.rng);
         let kind = *stream.mix.keys().nth(self.kind.draw(rng)).expect("a weight for each kind");
+        if kind.is_by_name() {
+            return self.payment(id, at_s, kind);
+        }
         let (origin, candidates) = &self.origins[self.origin.draw(rng)];
         let mut within = |range: Option<[u32; 2]>| range.map(|[min, max]| rng.u32(min..=max));
         let (leg_count, count) = match kind {
@@ -215,6 +228,8 @@ impl<'a> Source<'a> {
             // Vats' clocks count milliseconds.
             release: release.map(|at_s| (at_s * 1e3).ceil() as Micros * 1000),
             duplicate: rng.f64() * 100.0 < workload.client.duplicate_pct,
+            hub: None,
+            returns: None,
         }
     }
 }

@@ -40,6 +40,8 @@ fn messages(run: &Run, op: &Operation) -> (u64, u64) {
         Kind::Refund | Kind::Churn => (3, 3),
         Kind::OpenPromise => (1, 1),
         Kind::Notice => (1, 0),
+        // Banks and hubs may batch them as they like.
+        Kind::Pay | Kind::NoFunds | Kind::WrongName | Kind::NoAlias | Kind::Return => (0, 0),
     }
 }
 

@@ -55,6 +55,9 @@ fn request(site: &Site, op: &Operation) -> (Ref, Request) {
         Kind::Notice => {
             ("notice", Json::of(&(op.id, first, (op.legs[0].kernel, op.legs[0].ledger), random(op.payload))))
         }
+        Kind::Pay | Kind::NoFunds | Kind::WrongName | Kind::NoAlias | Kind::Return => {
+            unreachable!("a bank's client sends these")
+        }
     };
     let object = if method == "settle" { program.example } else { program.helper };
     (object, Request::call(object, method, args.expect("arguments are plain data"), Some(key)))

@@ -77,6 +77,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(
     sink: T,
     watch: impl AsyncFnMut(Phase, &Network) -> Result<()>,
 ) -> Result<T> {
+    ensure!(workload.scheme.is_none(), "the drill cannot run a [scheme] yet");
     let machine = options.machines.this(workload)?;
     let mut earlier = load::Earlier::default();
     let mut file = None;

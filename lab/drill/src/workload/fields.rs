@@ -23,6 +23,7 @@ pub struct File {
     #[serde(default = "one")]
     pub copies: usize,
     pub sites: Option<Sites>,
+    pub scheme: Option<Scheme>,
     pub time: Times,
     #[serde(default)]
     pub groups: BTreeMap<String, [usize; 2]>,
@@ -74,6 +75,15 @@ impl Sites {
             _ => self.rtt_ms.into_iter().fold(0.0, f64::max),
         }
     }
+}
+
+/// Banks that pay each other's aliases through hubs.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scheme {
+    pub hubs: Kernels,
+    pub banks: Kernels,
+    pub window_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -173,6 +183,11 @@ pub enum Kind {
     Churn,
     Handoff,
     Notice,
+    Pay,
+    NoFunds,
+    WrongName,
+    NoAlias,
+    Return,
 }
 
 impl Kind {
@@ -181,7 +196,12 @@ impl Kind {
     }
 
     pub fn calls_for_refund(self) -> bool {
-        matches!(self, Self::Refund | Self::Throw)
+        matches!(self, Self::Refund | Self::Throw | Self::NoFunds | Self::WrongName | Self::NoAlias)
+    }
+
+    /// Whether it is a call to a bank.
+    pub fn is_by_name(self) -> bool {
+        matches!(self, Self::Pay | Self::NoFunds | Self::WrongName | Self::NoAlias | Self::Return)
     }
 
     pub fn is_hold(self) -> bool {
@@ -256,6 +276,7 @@ pub enum FaultKind {
     WipeDisk,
     Leave,
     NewKey,
+    Move,
 }
 
 impl FaultKind {

@@ -2,12 +2,14 @@
 //! rest of the crate indexes with its kernel numbers and draws from its ranges without checking.
 
 mod fields;
+mod roles;
 mod validate;
 
 use std::{collections::BTreeMap, ops::Deref};
 
 use anyhow::{Result, anyhow};
 pub use fields::*;
+pub use roles::Roles;
 use vatkeep_kernel::Limits;
 
 /// How many standing references one call makes, and one record keeps.
@@ -27,6 +29,8 @@ pub struct Workload {
     pub text: String,
     /// For each kernel, its linked peers.
     pub peers: Vec<BTreeMap<usize, Pair>>,
+    /// Empty, unless the file has a `[scheme]`.
+    pub roles: Roles,
 }
 
 impl Deref for Workload {
@@ -45,10 +49,11 @@ impl Workload {
             toml::from_str(text).map_err(|error| anyhow!("{}", error.to_string().trim_end()))?;
         file.seed = seed.unwrap_or(file.seed);
         file.copies = copies.unwrap_or(file.copies);
-        let mut workload = Self { file, text: text.into(), peers: Vec::new() };
+        let mut workload = Self { file, text: text.into(), peers: Vec::new(), roles: Roles::default() };
         validate::network(&workload)?;
         workload.peers = workload.pairs();
         validate::load(&workload)?;
+        workload.roles = Roles::of(&workload);
         Ok(workload)
     }
 
@@ -89,6 +94,11 @@ impl Workload {
 
     /// The kernels that `origin` may use for a stream's legs, lowest first.
     pub fn candidates(&self, origin: usize, targets: &[usize]) -> Vec<usize> {
+        if self.scheme.is_some() {
+            let mut others = Vec::from_iter(targets.iter().copied().filter(|target| *target != origin));
+            others.sort_unstable();
+            return others;
+        }
         self.peers[origin].keys().copied().filter(|peer| targets.contains(peer)).collect()
     }
 

@@ -6,6 +6,7 @@ use toml::{Spanned, de::DeTable};
 use super::{Fault, FaultKind, Kernels, Kind, Stream, Which, Workload};
 
 const MAX_KERNELS: usize = 4000;
+const MAX_REFERENCE_BYTES: u32 = 140;
 const MAX_PAYLOAD_BYTES: u32 = 1 << 20;
 /// A year, which keeps every time within what a `Duration` and a vat's clock can hold.
 const MAX_TIME_S: f64 = 31_536_000.0;
@@ -133,6 +134,7 @@ pub fn load(workload: &Workload) -> Result<()> {
     for spanned in &workload.streams {
         stream(Table::of(workload, spanned), spanned.get_ref())?;
     }
+    scheme(workload)?;
     let (table, client) = (Table::named(workload, "client"), workload.client);
     table.time("retry_after_ms", client.retry_after_ms)?;
     table.require(client.retry_after_ms >= 1.0, "retry_after_ms", "must be 1 or more")?;
@@ -158,6 +160,40 @@ pub fn load(workload: &Workload) -> Result<()> {
     }
     let known = workload.pass.max_rss_mib_by_group.keys().all(|name| workload.groups.contains_key(name));
     Table::named(workload, "pass").require(known, "max_rss_mib_by_group", "names no group under [groups]")
+}
+
+fn scheme(workload: &Workload) -> Result<()> {
+    let by_name = workload.scheme.is_some();
+    for spanned in &workload.streams {
+        let fits = spanned.get_ref().mix.keys().all(|kind| kind.is_by_name() == by_name);
+        let need = "must have only calls to banks if there is a [scheme], and otherwise none";
+        Table::of(workload, spanned).require(fits, "mix", need)?;
+    }
+    let Some(scheme) = &workload.scheme else { return Ok(()) };
+    let (top, table) = (Table { workload, offset: 0 }, Table::named(workload, "scheme"));
+    top.require(workload.programs_per_kernel == 2, "programs_per_kernel", "must be 2 in a scheme")?;
+    top.require(workload.accounts_per_ledger >= 2, "accounts_per_ledger", "must be 2 or more in a scheme")?;
+    top.require(workload.opening_balance < 1 << 40, "opening_balance", "must be under 2^40 in a scheme")?;
+    table.kernels("hubs", &scheme.hubs)?;
+    table.kernels("banks", &scheme.banks)?;
+    table.require((0.1..=MAX_TIME_S).contains(&scheme.window_s), "window_s", "must be from 0.1 to a year")?;
+    let (hubs, banks) = (workload.members(&scheme.hubs), workload.members(&scheme.banks));
+    let are_linked = |hub: &usize| banks.iter().all(|bank| workload.peers[*hub].contains_key(bank));
+    table.require(hubs.iter().all(are_linked), "hubs", "must each be linked to every bank, and be none")?;
+    for spanned in &workload.streams {
+        let (table, stream) = (Table::of(workload, spanned), spanned.get_ref());
+        for (key, kernels) in [("origin", &stream.origin), ("targets", &stream.targets)] {
+            table.require(
+                workload.members(kernels).iter().all(|it| banks.contains(it)),
+                key,
+                "must be banks",
+            )?;
+        }
+        let fits = stream.payload.iter().flatten().all(|(bytes, _)| *bytes <= MAX_REFERENCE_BYTES);
+        table.require(fits, "payload", "sizes must be at most 140, which a reference can hold")?;
+        table.require(stream.deadline_s.is_none(), "deadline_s", "is the hub's to choose")?;
+    }
+    Ok(())
 }
 
 fn stream(table: Table<'_>, stream: &Stream) -> Result<()> {
@@ -210,6 +246,7 @@ fn stream(table: Table<'_>, stream: &Stream) -> Result<()> {
 
     let legs = |kind: &Kind| match kind {
         Kind::MultiParty => stream.legs.map_or(2, |[min, _]| min as usize),
+        kind if kind.is_by_name() => 1,
         _ => 1 + usize::from(kind.is_settlement()),
     };
     let needed = stream.mix.keys().filter(|kind| stream.uses(**kind)).map(legs).max().unwrap_or(1);
@@ -262,6 +299,13 @@ fn fault(table: Table<'_>, fault: &Fault) -> Result<()> {
         "kind",
         "does not go with a fault that restarts a kernel",
     )?;
+    if fault.kind == FaultKind::Move {
+        let banks = workload.scheme.as_ref().map_or(Vec::new(), |scheme| workload.members(&scheme.banks));
+        let are_banks = workload.members(&fault.target).iter().all(|kernel| banks.contains(kernel));
+        table.require(are_banks, "target", "must be banks of a [scheme], for a `move`")?;
+    }
+    let wipes = fault.kind == FaultKind::WipeDisk && workload.loses_state(fault);
+    table.require(!wipes || workload.scheme.is_none(), "kind", "cannot wipe every copy in a scheme")?;
     let end_s = workload.time.load_s + workload.time.drain_s;
     for (place, kernel) in workload.members(&fault.target).into_iter().enumerate() {
         let at_s = fault.at_s + fault.stagger_s * place as f64;
