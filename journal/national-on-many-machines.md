@@ -4,3 +4,34 @@
 Batches, shedding at the client and a shared patience have since cured the likenesses of those on one machine. Do they hold with 1,000 members of three copies each, and if not, what gives way first?
 
 One machine cannot say: 3,000 processes and their proxies fill 32 cores when idle, and share one disk. The smallest cluster that can is a third of the target's, 30 machines of 8 cores, in three sites that are 4, 30 and 30 ms apart.
+
+## The first answer: no
+
+Both runs are of 33776bd7, with `--alone 1` and no fault. Both are void, since the generator was 9 to 10 ms late. The machines were virtual, and all their traffic passed through one thread of a tunnel on each.
+
+| `cluster-third.toml` | 0.7.0, on 27 other machines | Defaults | `spare_wait_ms = 100` |
+|---|---|---|---|
+| Refused, % | 7.5 | 17.5 | 9.8 |
+| Before the burst: p50, p99, ms | 324, 18,449 | 262, 13,523 | 313, 4,046 |
+| From 15 s after it: failed, % | 6.4 | 5.6 | 1.3 |
+| CPU of all copies for a settlement, µs, with the set-up | 6,500 | 8,000 | 7,600 |
+| Moves of a lead; of those, before the load | 811; 530 | 1,060; 790 | 1,010; 630 |
+| Invariants | One broken | All hold | Three outboxes were not empty at the audit |
+
+**Batches do not reach this load.** 975 escrows share 10,000 settlements a second, so a third of those are at escrows that have under 13 a second. Each of them pays for three groups, on three machines.
+
+| A machine of the leaders' site, in cores | Idle | At 10,000 a second |
+|---|---|---|
+| Kernels' own threads | Under 0.05 | 1.0 to 1.4 |
+| Threads of the copies: messages, clock and syncs | 0.35 | 1.8 to 2.3 |
+| Links, and fetching revocations | 0.45 | 0.9 to 1.0 |
+| The drill's proxies | 0.1 | 0.5 |
+| The tunnel's one thread | 0.5 | 0.9 |
+| Left idle, of 8 | 6.4 | 1.1 to 2.1 |
+
+Such a machine sent about 30,000 packets a second, which is 70 to 80 for a settlement over all of them. So the tunnel's thread and the cores gave out together, and the burst added no commits.
+The busiest escrows suffered first: each shared its machine with 110 other copies. The busiest ledger, on machines of its own, used half of its thread.
+
+- **The file is harsher than the target.** It has three times the copies on a machine, and each has a third of the company for its groups. A faithful third has a third of the members.
+- **Most leads moved while modules were compiled.** On one machine of the second run, 121 waits for the shared cache of code ran out, and those kernels all compiled for themselves, on three to five cores, for the whole run.
+- **The three outboxes were not explained.** The one that the report shows had one entry, and both its kernels had changed leaders. No balance was wrong.
