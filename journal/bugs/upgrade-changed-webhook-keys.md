@@ -10,3 +10,7 @@
   from that upgrade to its take-over as in doubt: it stops, and with `--both-keys` posts both. A bank also says that it has run 0.6 and may have been restored, which covers a backup with no notice.
   The price is a stop for users whose last worker was of 0.7. Posting both keys unasked was rejected, since a receiver that reads only `key` would still book the row twice.
   Tests: `a_row_that_a_worker_of_0_6_may_have_shown_after_an_upgrade_to_0_7_is_in_doubt`, which was an expected failure, and `a_worker_stops_so_too_if_the_backup_of_0_6_had_no_notice`.
+- **Last (E17):** A bank of 0.7 that kept no notice of 0.6 answers like one that never ran 0.6, and the worker believed it. With an inherited cursor its notices are now in doubt until it is upgraded.
+  It then says whether it has run 0.6, and if it has not, the doubt is dropped. Doubting only the notices that it holds at the take-over is not exact: an earlier restore may have lost one that comes again later,
+  and 0.7 does not tell of restores. The top bit of its cursors rules one out for half of all banks, by chance, which no operator could plan on.
+  Test: `a_notice_that_a_worker_of_0_6_may_have_shown_is_in_doubt_while_its_bank_runs_0_7`.

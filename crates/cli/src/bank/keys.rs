@@ -2,9 +2,10 @@
 //!
 //! That goes by the row's time, so a restore that has lost the time leaves the key in doubt. So does an upgrade by version 0.7,
 //! for the rows that an older worker may have posted since: one of 0.6 went on with its keys, and left the same files as one of 0.7.
+//! A bank of 0.7 that kept no notice of 0.6 says neither that it has run 0.6 nor that it has been restored, until it is upgraded.
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use super::events::{event, event_of_0_6};
 
@@ -14,15 +15,23 @@ pub struct Source {
     address: String,
     upgraded: Option<u64>,
     left_0_6: Option<u64>,
-    /// One of version 0.7 gives neither of these.
+    /// One of version 0.7 gives neither of these. A later bank always gives the first, and the second if it has run 0.6.
     pub latest: Option<u64>,
     was_restored: Option<bool>,
+}
+
+impl Source {
+    fn is_a_bank_that_never_ran_0_6(&self) -> bool {
+        self.latest.is_some() && self.upgraded.is_none() && self.was_restored.is_none()
+    }
 }
 
 /// What had been done with a cursor's file before this worker began.
 #[derive(Clone, Copy)]
 pub struct Past {
     pub has_posted: bool,
+    /// Its page has shown that the source is a bank.
+    pub is_of_a_bank: bool,
     /// A worker of 0.6 or 0.7 has used it.
     pub is_inherited: bool,
     /// The source's, as this worker began.
@@ -61,24 +70,30 @@ pub enum Event {
 }
 
 impl Changeover {
+    /// For a bank of 0.7 that may have run 0.6.
+    const UNTOLD: Self = Self { at: 0, doubted_until: OPEN, has_lost_a_notice: false };
+
     fn first(source: &Source, past: Past, shared: Shared) -> Option<Self> {
-        // A bank of 0.7 does not say that it has run 0.6 if it kept no notice from then.
-        let may_have_lost_all = past.is_inherited && shared.last_shared == Some(0);
-        let unnoticed = (source.was_restored.is_some() || may_have_lost_all).then_some(0);
-        let left = source.left_0_6.or(source.upgraded).or(unnoticed)?;
+        let Some(left) = source.left_0_6.or(source.upgraded).or(source.was_restored.map(|_| 0)) else {
+            let may_have_old_keys = past.is_inherited || shared.last_shared == Some(0);
+            return (past.is_of_a_bank && may_have_old_keys).then_some(Self::UNTOLD);
+        };
         let latest = past.latest.or(source.latest).map(|latest| latest.max(left));
         let (at, doubted_until) = match (past.is_inherited, source.left_0_6.and(latest)) {
             (false, _) => (left, left),
             (true, Some(latest)) => (latest, latest),
             (true, None) => (left, latest.unwrap_or(OPEN)),
         };
-        let has_lost_a_notice = may_have_lost_all || past.has_posted && source.was_restored == Some(true);
+        let has_lost_a_notice = past.has_posted && source.was_restored == Some(true);
         Some(Self { at, doubted_until, has_lost_a_notice })
     }
 
     /// Brings what the worker has kept up to date, before a page is posted.
     pub fn review(kept: Option<Self>, source: Option<&Source>, past: Past, shared: Shared) -> Option<Self> {
         let mut changeover = kept.or_else(|| Self::first(source?, past, shared))?;
+        if changeover == Self::UNTOLD && source.is_some_and(Source::is_a_bank_that_never_ran_0_6) {
+            return None;
+        }
         if let (OPEN, Some(&Source { latest: Some(latest), was_restored, .. })) =
             (changeover.doubted_until, source)
         {
@@ -89,6 +104,15 @@ impl Changeover {
         changeover.has_lost_a_notice |= source.is_none() || is_lost;
         Some(changeover)
     }
+
+    /// Whether an upgrade of the vat would narrow the doubt.
+    pub fn awaits_an_upgrade(self) -> bool {
+        self.doubted_until == OPEN
+    }
+}
+
+pub fn is_notice(row: &Map<String, Value>) -> bool {
+    ["payment", "request"].iter().any(|field| row.get(*field).is_some_and(|it| !it.is_null()))
 }
 
 pub fn event_of(row: &Value, source: Option<&Source>, changeover: Option<Changeover>) -> Event {
@@ -98,7 +122,7 @@ pub fn event_of(row: &Value, source: Option<&Source>, changeover: Option<Changeo
     let Some(Changeover { at, doubted_until, has_lost_a_notice }) = changeover else {
         return Event::Known(new);
     };
-    let is_notice = !row["payment"].is_null() || !row["request"].is_null();
+    let is_notice = row.as_object().is_some_and(is_notice);
     let (since, until) = span(row);
     if is_notice && has_lost_a_notice || since <= doubted_until && at < until {
         return Event::InDoubt { new, old: old() };
@@ -128,7 +152,7 @@ mod tests {
     }
 
     fn first(source: &Source, is_inherited: bool) -> Option<Changeover> {
-        let past = Past { has_posted: is_inherited, is_inherited, latest: None };
+        let past = Past { has_posted: is_inherited, is_of_a_bank: true, is_inherited, latest: None };
         Changeover::review(None, Some(source), past, Shared::default())
     }
 
@@ -137,7 +161,7 @@ mod tests {
         source: Option<&Source>,
         last_shared_at: Option<u64>,
     ) -> Option<Changeover> {
-        let past = Past { has_posted: true, is_inherited: false, latest: None };
+        let past = Past { has_posted: true, is_of_a_bank: true, is_inherited: false, latest: None };
         Changeover::review(kept, source, past, Shared { last_shared: last_shared_at, last_shared_at })
     }
 
@@ -203,5 +227,21 @@ mod tests {
         };
         assert_eq!(later(Some(true), true), "in doubt");
         assert_eq!([later(Some(true), false), later(Some(false), true), later(None, true)], ["new"; 3]);
+    }
+
+    #[test]
+    fn a_bank_of_0_7_leaves_an_inherited_cursors_notices_in_doubt_until_it_can_tell() {
+        let bank = |latest, was_restored| Source { upgraded: None, latest, was_restored, ..source(0, None) };
+        let of_0_7 = bank(None, None);
+        let kinds = |changeover| [200, 900].map(|at| kind(notice(at), &of_0_7, changeover));
+        let kept = first(&of_0_7, true);
+        assert_eq!([kinds(kept), kinds(first(&of_0_7, false))], [["in doubt"; 2], ["new"; 2]]);
+        let upgraded = |was_restored| kinds(again(kept, Some(&bank(Some(200), was_restored)), None));
+        let expected = [["new", "new"], ["in doubt", "new"], ["in doubt", "in doubt"]];
+        assert_eq!([None, Some(false), Some(true)].map(upgraded), expected);
+        // This worker may itself have followed it under 0.6, after a backup that has no notice.
+        assert_eq!(kinds(again(None, Some(&of_0_7), Some(0))), ["in doubt"; 2]);
+        let of_a_ledger = Past { has_posted: true, is_of_a_bank: false, is_inherited: true, latest: None };
+        assert!(Changeover::review(None, Some(&of_0_7), of_a_ledger, Shared::default()).is_none());
     }
 }

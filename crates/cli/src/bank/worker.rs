@@ -18,7 +18,7 @@ use vatkeep_node::files;
 
 use super::{
     Refusal,
-    keys::{Changeover, Event, Past, Shared, Source, event_of},
+    keys::{Changeover, Event, Past, Shared, Source, event_of, is_notice},
     pause,
 };
 use crate::call::Target;
@@ -294,15 +294,23 @@ impl Worker {
                     }
                     if next.is_some() && is_inherited || !rows.is_empty() || shared.last_shared.is_some() {
                         let source = self.source().await?;
-                        let past = Past { has_posted: is_used || cursor.is_some(), is_inherited, latest };
+                        let is_of_a_bank = shared.last_shared.is_some() || rows.iter().any(is_notice);
+                        let has_posted = is_used || cursor.is_some();
+                        let past = Past { has_posted, is_of_a_bank, is_inherited, latest };
                         let review = |kept| Changeover::review(kept, source.as_ref(), past, shared);
                         let changeover = keep_changeover(&keys, review)?;
                         let known = give_keys(&mut rows, source.as_ref(), changeover, both_keys);
                         self.post_rows(&rows[..known]).await;
                         if let Some(row) = rows.get(known) {
+                            let first = match changeover.is_some_and(Changeover::awaits_an_upgrade) {
+                                true => {
+                                    "its vat runs 0.7, which cannot tell, so upgrade that and start this worker again; or "
+                                }
+                                false => "",
+                            };
                             bail!(
                                 "after a restore or an upgrade, row {} may have been posted under the key that version 0.6 gave it, \
-                                 or under today's; have the receiver also ignore a row whose `other_key` it has had, and add --both-keys",
+                                 or under today's; {first}have the receiver also ignore a row whose `other_key` it has had, and add --both-keys",
                                 row["number"]
                             );
                         }

@@ -209,6 +209,46 @@ async fn take_over_from_a_worker_of_0_6(module: &str, field: &str) {
 }
 
 #[tokio::test]
+async fn a_notice_that_a_worker_of_0_6_may_have_shown_is_in_doubt_while_its_bank_runs_0_7() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    let module = concat!(env!("CARGO_MANIFEST_DIR"), "/../../lab/comparison/0.7.0/bank.wasm");
+    for (bank, has_run_0_6) in [("old", true), ("young", false)] {
+        let ledger = at.ok(format_args!("vat deploy {bank}-ledger example:ledger")).await;
+        at.ok(format_args!("call {bank}-ledger open_accounts 1 1 1000")).await;
+        let ledger = format!("'{}'", json!({ "$ref": ledger.trim() }));
+        if has_run_0_6 {
+            deploy_0_6(&at, bank, "payments/tests/0.6.0/bank", &ledger).await;
+            at.ok(format_args!("vat upgrade {bank} {module}")).await;
+        } else {
+            at.ok(format_args!("vat deploy {bank} {module} {ledger}")).await;
+        }
+        // With no hub, it is refused.
+        let (to, queue) =
+            (json!({ "ledger": "south", "account": 1 }), json!({ "deadline": 1_600_000_000_000_u64 }));
+        let order = json!({ "id": "rent", "account": 1, "to": to, "amount": 1, "queue": queue });
+        at.ok(format_args!("call {bank} pay '{order}'")).await;
+        // What an older worker leaves if it is stopped before the receiver's first answer.
+        std::fs::write(shop.dir.path().join(format!("{bank}.cursor.lock")), "").unwrap();
+
+        let (command, receiver) = worker(&shop, &at, bank, "http").await;
+        let mut stopping = tokio::process::Command::from(command);
+        let stopped = tokio::select! {
+            stopped = stopping.kill_on_drop(true).output() => stopped.unwrap(),
+            post = Post::next(&receiver) => panic!("a notice has a second key: {}", post.body),
+        };
+        let said = String::from_utf8(stopped.stderr).unwrap();
+        assert!(said.contains("upgrade that") && said.contains("--both-keys"), "{said}");
+
+        at.ok(format_args!("vat upgrade {bank} example:bank")).await;
+        let _worker = start(&shop, stopping.as_std_mut().args(has_run_0_6.then_some("--both-keys")));
+        let row = Post::next(&receiver).await.answer(204, "").await["data"][0].take();
+        assert_eq!(row["other_key"].is_string(), has_run_0_6, "{row}");
+    }
+}
+
+#[tokio::test]
 async fn a_worker_stops_at_a_notice_whose_key_a_restore_has_left_in_doubt() {
     restore_a_bank_of_0_6(true).await;
 }

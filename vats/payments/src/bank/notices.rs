@@ -61,6 +61,7 @@ pub struct Source {
     pub upgraded: Option<Time>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_0_6: Option<Time>,
+    /// A bank always gives it, which tells it from one of 0.7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest: Option<Time>,
     /// If the bank has run version 0.6: whether a restore may ever have taken back a notice.
@@ -98,9 +99,8 @@ impl Notices {
         let upgraded = Some(self.upgraded()).filter(|it| it.0 > 0);
         let left_0_6 = upgraded.filter(|_| self.has_skipped_0_7 || self.upgraded.is_none());
         let upgraded = left_0_6.map_or(upgraded, |_| Some(Time::NEVER));
-        let has_run_0_6 = self.identity == 0;
-        let latest = has_run_0_6.then(|| self.time_of(self.last).unwrap_or_else(now));
-        let was_restored = has_run_0_6.then(vatkeep_sdk::kernel_may_have_lost_state);
+        let latest = Some(self.time_of(self.last).unwrap_or_else(now));
+        let was_restored = self.are_from_0_6().then(vatkeep_sdk::kernel_may_have_lost_state);
         Source { address: vatkeep_sdk::address(), upgraded, left_0_6, latest, was_restored }
     }
 
