@@ -4,6 +4,7 @@
 //! event holds a token or a key.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{BufRead, BufReader, BufWriter, Read, Write},
     path::{Path, PathBuf},
@@ -19,7 +20,7 @@ use vatkeep_kernel::admin::RowCounts;
 pub use vatkeep_rig::examples::Decision;
 
 use crate::{
-    plan::{Micros, Operation, micros},
+    plan::{Leg, Micros, Operation, Part, micros},
     workload::FaultKind,
 };
 
@@ -121,7 +122,7 @@ pub enum Event {
         kernel: usize,
         fenced: bool,
     },
-    /// This machine's clients have new references to a lost kernel's next incarnation.
+    /// This machine's clients have new references to a lost kernel's next incarnation. In a scheme, a restored one has begun that.
     Relinked {
         t: Micros,
         kernel: usize,
@@ -139,6 +140,9 @@ pub enum Event {
     Escrow(Box<EscrowRecord>),
     Ledger(Box<LedgerRecord>),
     Tables(Box<Tables>),
+    /// The answer to a close, or to its repeat.
+    Window(Window),
+    Bank(Box<BankRecord>),
     /// One copy of a kernel: its peak, and its CPU time during load and drain.
     Usage {
         kernel: usize,
@@ -171,6 +175,9 @@ pub struct Start {
     pub hold_swaps: bool,
     /// The kernel that has the directory. There is none with the test vat or another release's.
     pub directory: Option<usize>,
+    /// How many of a scheme's hubs were used.
+    #[serde(default)]
+    pub hubs: Option<usize>,
     /// Tells one run's histories from another's.
     pub run: u64,
 }
@@ -235,6 +242,13 @@ pub enum Answer {
         state_lost: bool,
         message: String,
     },
+    /// A bank says that this account has paid that leg.
+    Paid {
+        account: u64,
+        to: Leg,
+    },
+    /// The code of a bank's error, which says not to repeat the call.
+    Declined(String),
     /// The rest are not outcomes. The ID is known, and open.
     Pending,
     /// The ID is not known.
@@ -243,13 +257,17 @@ pub enum Answer {
     Refused(Code),
     /// The kernel could not be reached, or the connection broke.
     Lost(Code),
+    /// A bank's error, which says to repeat the call under a new key.
+    Again(String),
+    /// The same, for backpressure further on.
+    Shed(String),
 }
 
 impl Answer {
     /// What it promises of a settlement.
     pub fn decision(&self) -> Option<Decision> {
         match self {
-            Self::Committed => Some(Decision::Committed),
+            Self::Committed | Self::Paid { .. } => Some(Decision::Committed),
             Self::Refunded(_) => Some(Decision::Refunded),
             Self::InDoubt { decision, .. } => Some(*decision).filter(|it| *it != Decision::Pending),
             _ => None,
@@ -260,12 +278,17 @@ impl Answer {
     pub fn is_backpressure(&self) -> bool {
         matches!(
             self,
-            Self::Refused(Code::Busy | Code::OutboxFull | Code::QueueFull) | Self::Lost(Code::Busy)
+            Self::Refused(Code::Busy | Code::OutboxFull | Code::QueueFull)
+                | Self::Lost(Code::Busy)
+                | Self::Shed(_)
         )
     }
 
     pub fn is_outcome(&self) -> bool {
-        !matches!(self, Self::Pending | Self::Unknown | Self::Refused(_) | Self::Lost(_))
+        !matches!(
+            self,
+            Self::Pending | Self::Unknown | Self::Refused(_) | Self::Lost(_) | Self::Again(_) | Self::Shed(_)
+        )
     }
 }
 
@@ -322,12 +345,51 @@ pub struct LedgerRecord {
     pub entries: Vec<Entry>,
     /// By its place in `entries`, the earliest and the latest time of each line that a recovery wrote.
     #[serde(default)]
-    pub recovered: std::collections::BTreeMap<usize, (u64, u64)>,
+    pub recovered: BTreeMap<usize, (u64, u64)>,
     pub receipts: u64,
     pub holds: Vec<Entry>,
     pub notices: Vec<Notice>,
     pub unrecovered: Option<String>,
     pub conflicts: Vec<String>,
+}
+
+/// What stands for a return's ID in vats' records, where a payment's is its operation's number.
+pub fn return_id(Part { payment, part }: Part) -> u64 {
+    u64::from(part) << 44 | payment
+}
+
+/// A closed window of one hub.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Window {
+    pub hub: usize,
+    pub number: u64,
+    /// By the bank's kernel.
+    pub positions: BTreeMap<usize, i64>,
+}
+
+/// What a bank said after the drain.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct BankRecord {
+    pub kernel: usize,
+    /// By account.
+    pub statements: Vec<Statement>,
+    pub netted: Vec<Netted>,
+}
+
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    /// Each ID and amount, after the opening balance.
+    pub lines: Vec<(u64, i64)>,
+    /// That of its last line.
+    pub balance: Option<i64>,
+}
+
+/// The ID and amount of each of one bank's payments in one window.
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Netted {
+    pub hub: usize,
+    pub number: u64,
+    pub payments: Vec<(u64, i64)>,
 }
 
 /// A kernel's listing of its tables after the drain.

@@ -29,6 +29,9 @@ pub struct Args {
     /// From 1 to 4, in place of the file's.
     #[arg(long)]
     copies: Option<usize>,
+    /// Use only the first so many of a scheme's hubs.
+    #[arg(long)]
+    hubs: Option<usize>,
     /// Save the history, the logs and the stores here.
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
@@ -74,7 +77,9 @@ pub struct CheckArgs {
 
 /// Kernels are started as `kernel` subcommands of the running program.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let read = || Workload::parse(&std::fs::read_to_string(&args.file)?, args.seed, args.copies);
+    let read = || {
+        Workload::parse(&std::fs::read_to_string(&args.file)?, args.seed, args.copies)?.with_hubs(args.hubs)
+    };
     let mut workload = read().with_context(|| format!("cannot use {}", args.file.display()))?;
     let mut waived = Vec::new();
     if args.no_faults {

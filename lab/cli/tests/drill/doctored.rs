@@ -24,10 +24,16 @@ static SOUND: LazyLock<Vec<Event>> = LazyLock::new(|| {
     events
 });
 
-struct Doctor(Vec<Event>);
+pub struct Doctor(pub Vec<Event>);
 
 impl Doctor {
-    fn find(&self, is_wanted: impl Fn(&Operation) -> bool) -> Operation {
+    pub fn judge(self) -> Report {
+        let mut checker = Checker::default();
+        checker.extend(self.0);
+        checker.judge().unwrap()
+    }
+
+    pub fn find(&self, is_wanted: impl Fn(&Operation) -> bool) -> Operation {
         let wanted = |event: &Event| match event {
             Event::Request { op, .. } if is_wanted(op) => Some(op.clone()),
             _ => None,
@@ -36,14 +42,14 @@ impl Doctor {
     }
 
     /// The record of the ledger that has one of the operation's legs.
-    fn ledger(&mut self, op: &Operation, leg: usize) -> &mut LedgerRecord {
+    pub fn ledger(&mut self, op: &Operation, leg: usize) -> &mut LedgerRecord {
         let leg = op.legs[leg];
         let records =
             self.0.iter_mut().filter_map(|event| if let Event::Ledger(it) = event { Some(it) } else { None });
         records.into_iter().find(|it| (it.kernel, it.ledger) == (leg.kernel, leg.ledger)).unwrap()
     }
 
-    fn escrow(&mut self, op: &Operation) -> &mut EscrowRecord {
+    pub fn escrow(&mut self, op: &Operation) -> &mut EscrowRecord {
         let records =
             self.0.iter_mut().filter_map(|event| if let Event::Escrow(it) = event { Some(it) } else { None });
         records.into_iter().find(|it| (it.kernel, it.escrow) == (op.origin, op.escrow)).unwrap()
@@ -77,7 +83,7 @@ impl Doctor {
     }
 
     /// Enters a leg in its ledger `times` times in all, and keeps the balance in step.
-    fn apply(&mut self, op: &Operation, leg: usize, times: usize) {
+    pub fn apply(&mut self, op: &Operation, leg: usize, times: usize) {
         let (entry, ledger) = (entry(op, leg), self.ledger(op, leg));
         let before = ledger.entries.iter().filter(|other| **other == entry).count();
         ledger.entries.retain(|other| *other != entry);
@@ -85,7 +91,7 @@ impl Doctor {
         ledger.balances[entry.2 as usize] += (times as i64 - before as i64) * entry.3;
     }
 
-    fn answer(&mut self, op: &Operation, new: Answer) {
+    pub fn answer(&mut self, op: &Operation, new: Answer) {
         for event in &mut self.0 {
             if let Event::Reply { id, answer, .. } = event
                 && *id == op.id
@@ -95,12 +101,12 @@ impl Doctor {
         }
     }
 
-    fn answer_later(&mut self, op: &Operation, answer: Answer) {
+    pub fn answer_later(&mut self, op: &Operation, answer: Answer) {
         self.0.push(Event::Reply { t: 900_000_001, id: op.id, sent: 900_000_000, answer });
     }
 
     /// Makes every answer to the operations that `wanted` picks come this much later.
-    fn delay(&mut self, by: i64, wanted: impl Fn(&Operation) -> bool) {
+    pub fn delay(&mut self, by: i64, wanted: impl Fn(&Operation) -> bool) {
         let requests = self
             .0
             .iter()
@@ -125,9 +131,7 @@ fn judge(kind: Kind, edit: impl FnOnce(&mut Doctor, &Operation)) -> Report {
     let mut doctor = Doctor(SOUND.clone());
     let op = doctor.find(|op| op.kind == kind);
     edit(&mut doctor, &op);
-    let mut checker = Checker::default();
-    checker.extend(doctor.0);
-    checker.judge().unwrap()
+    doctor.judge()
 }
 
 fn is_missed(report: &Report, limit: &str) -> bool {

@@ -1,5 +1,6 @@
 //! Small drills on real processes. They judge invariants only: limits on time belong to the full workloads.
 
+mod by_name;
 mod doctored;
 mod machines;
 

@@ -4,7 +4,7 @@
 
 use foldhash::HashMap;
 
-use super::{Findings, Run, Track};
+use super::{Findings, Run, Track, scheme};
 use crate::{
     history::{Answer, Decision, Entry, LedgerRecord},
     workload::Kind,
@@ -39,6 +39,17 @@ pub fn check(run: &Run, findings: &mut Findings) {
         });
     }
     for record in run.escrows.values() {
+        let example = || format!("escrow {:?}: {:?}", (record.kernel, record.escrow), record.unrecovered);
+        findings.require(
+            record.unrecovered.is_none() || awaits_what_is_gone(record.kernel),
+            4,
+            "an escrow never recovered",
+            example,
+        );
+    }
+    // A payment by name may be known to several escrows, or to none.
+    let by_name = run.workload.scheme.is_some();
+    for record in run.escrows.values().filter(|_| !by_name) {
         let lists = [
             (Decision::Committed, &record.committed),
             (Decision::Refunded, &record.refunded),
@@ -62,13 +73,6 @@ pub fn check(run: &Run, findings: &mut Findings) {
             let excused = run.track(*id).is_some_and(|track| run.faults.needs_what_is_gone(track));
             findings.require(excused, 1, "a settlement was never finished", || format!("operation {id}"));
         }
-        let example = || format!("escrow {:?}: {:?}", (record.kernel, record.escrow), record.unrecovered);
-        findings.require(
-            record.unrecovered.is_none() || awaits_what_is_gone(record.kernel),
-            4,
-            "an escrow never recovered",
-            example,
-        );
     }
     // By account, the credits that its own ledger may have applied, and that every party has lost.
     let mut forgotten = Credits::default();
@@ -96,9 +100,15 @@ pub fn check(run: &Run, findings: &mut Findings) {
             example,
         );
     }
+    if by_name {
+        let applied = |place: usize| seen[place].legs_applied.first_chunk().copied().unwrap_or_default();
+        scheme::check(run, applied, findings);
+    }
     // For each ledger, the receipts that must have come.
     let mut receipts = HashMap::<_, u64>::default();
-    for (track, seen) in run.tracks.iter().zip(&seen).filter(|(track, _)| track.op.kind.is_settlement()) {
+    for (track, seen) in
+        run.tracks.iter().zip(&seen).filter(|(track, _)| track.op.kind.is_settlement() && !by_name)
+    {
         settlement(run, track, seen, findings);
         if run.has_receipts
             && seen.decision == Some(Decision::Committed)

@@ -6,7 +6,7 @@ use vatkeep_local::Placement;
 
 use super::{Findings, Run, Track};
 use crate::{
-    history::{self, Answer, Event, Outage},
+    history::{self, Decision, Event, Outage},
     plan::{Micros, Operation, micros},
     workload::{Fault, FaultKind, Which, Workload},
 };
@@ -42,8 +42,9 @@ enum Hides {
 impl Hides {
     fn of(fault: &Fault, workload: &Workload) -> Self {
         let restarts = fault.kind.restarts() || fault.kind == FaultKind::FullDisk;
-        let spares_the_copies =
-            fault.peers.is_some() || fault.kind == FaultKind::ClientCut || fault.kind.amends_rosters();
+        let spares_the_copies = fault.peers.is_some()
+            || matches!(fault.kind, FaultKind::ClientCut | FaultKind::Move)
+            || fault.kind.amends_rosters();
         match fault.copy {
             _ if workload.loses_state(fault) => Self::AnyTime,
             _ if workload.copies == 1 || spares_the_copies => Self::Nothing,
@@ -232,7 +233,7 @@ impl Faults {
         loss.gone_by = loss.gone_by.max(until);
         loss.touches_from = loss.touches_from.min(backup.unwrap_or(at - SECOND));
         loss.intact_until = loss.intact_until.min(backup.unwrap_or(-NEVER));
-        loss.whole_from = loss.whole_from.max(relinks.max().filter(|_| backup.is_none()).unwrap_or(NEVER));
+        loss.whole_from = loss.whole_from.max(relinks.max().unwrap_or(NEVER));
     }
 
     /// Whether `kernel` lost state, in a workload that allows that.
@@ -252,8 +253,18 @@ impl Faults {
     /// Whether no one may be able to recover the settlement: its escrow and every ledger that had its end lost it.
     pub fn may_be_forgotten(&self, track: &Track) -> bool {
         let lost_ledgers = track.op.legs.iter().filter(|leg| self.excuses(track, leg.kernel)).count();
-        let had_its_end = if track.answer() == Some(&Answer::Committed) { track.op.legs.len() } else { 2 };
-        self.excuses(track, track.op.origin) && lost_ledgers >= had_its_end || self.needs_what_is_gone(track)
+        let had_its_end = if track.is_committed() { track.op.legs.len() } else { 2 };
+        self.has_lost_its_escrow(track) && lost_ledgers >= had_its_end || self.needs_what_is_gone(track)
+    }
+
+    fn has_lost_its_escrow(&self, track: &Track) -> bool {
+        self.excuses(track, track.op.hub.unwrap_or(track.op.origin))
+    }
+
+    /// Whether lost disks may have undone a payment's outcome. Only the payer's ledger need have had a refund.
+    pub fn may_undo(&self, track: &Track, outcome: Decision) -> bool {
+        let lost_a_refund = self.has_lost_its_escrow(track) && self.excuses(track, track.op.legs[0].kernel);
+        self.may_be_forgotten(track) || outcome == Decision::Refunded && lost_a_refund
     }
 
     pub fn needs_what_is_gone(&self, track: &Track) -> bool {

@@ -63,6 +63,7 @@ fn ended_refused(track: &Track) -> bool {
 
 fn ended_well(track: &Track) -> bool {
     match track.answer() {
+        _ if track.op.kind.is_by_name() => super::scheme::ended_well(track),
         Some(Answer::Committed | Answer::Value(_)) => true,
         Some(Answer::Refunded(_)) => track.op.kind.calls_for_refund(),
         Some(Answer::Rejected { .. }) => track.op.kind == Kind::OpenPromise && !ended_refused(track),

@@ -11,6 +11,7 @@ mod messages;
 mod outcomes;
 mod phases;
 mod report;
+mod scheme;
 mod tables;
 mod timeline;
 
@@ -24,7 +25,7 @@ pub use timeline::Timeline;
 use vatkeep_local::Placement;
 
 use crate::{
-    history::{Answer, Decision, EscrowRecord, Event, LedgerRecord, Start, Tables},
+    history::{Answer, BankRecord, Decision, EscrowRecord, Event, LedgerRecord, Start, Tables},
     plan::{Micros, Operation, Plan, seconds},
     workload::Workload,
 };
@@ -44,6 +45,10 @@ struct Track {
     gave_up: Option<Micros>,
     /// One of its requests was refused or shed before it had an outcome.
     met_backpressure: bool,
+    /// It was tried more than once.
+    repeated: bool,
+    /// The last with which a bank asked for a repeat.
+    last_error: Option<Box<str>>,
 }
 
 impl Track {
@@ -57,11 +62,17 @@ impl Track {
             called: [None; 2],
             gave_up: None,
             met_backpressure: false,
+            repeated: false,
+            last_error: None,
         }
     }
 
     fn answer(&self) -> Option<&Answer> {
         self.outcome.as_ref().map(|(_, answer)| answer)
+    }
+
+    fn is_committed(&self) -> bool {
+        matches!(self.answer(), Some(Answer::Committed | Answer::Paid { .. }))
     }
 
     fn ended(&self) -> Option<Micros> {
@@ -111,6 +122,7 @@ pub struct Checker {
     escrows: BTreeMap<(usize, usize), EscrowRecord>,
     ledgers: BTreeMap<(usize, usize), LedgerRecord>,
     tables: BTreeMap<usize, Tables>,
+    banks: BTreeMap<usize, BankRecord>,
     /// By operation, and the time of sending.
     look_ups: HashMap<(u64, Micros), LookUp>,
     finished_machines: BTreeSet<usize>,
@@ -131,7 +143,10 @@ impl Extend<Event> for Checker {
                     self.look_ups
                         .insert((id, t), LookUp { late_ms: seconds(t - due) * 1e3, wait_ms: f64::INFINITY });
                 }
-                Event::Ask { .. } | Event::Retry { .. } => {}
+                Event::Ask { .. } => {}
+                Event::Retry { id, .. } => {
+                    self.tracks.get_mut(&id).into_iter().for_each(|it| it.repeated = true)
+                }
                 Event::Reply { t, id, sent, answer } => {
                     if let Some(look_up) = self.look_ups.get_mut(&(id, sent)).filter(|_| answer.is_outcome())
                     {
@@ -145,6 +160,7 @@ impl Extend<Event> for Checker {
                 Event::Escrow(record) => drop(self.escrows.insert((record.kernel, record.escrow), *record)),
                 Event::Ledger(record) => drop(self.ledgers.insert((record.kernel, record.ledger), *record)),
                 Event::Tables(tables) => drop(self.tables.insert(tables.kernel, *tables)),
+                Event::Bank(record) => drop(self.banks.insert(record.kernel, *record)),
                 Event::End { machine } => drop(self.finished_machines.insert(machine)),
                 Event::Trouble { what, .. } => self.findings.add(0, "something failed", || what),
                 other => self.others.push(other),
@@ -163,6 +179,7 @@ struct Run {
     escrows: BTreeMap<(usize, usize), EscrowRecord>,
     ledgers: BTreeMap<(usize, usize), LedgerRecord>,
     tables: BTreeMap<usize, Tables>,
+    banks: BTreeMap<usize, BankRecord>,
     others: Vec<Event>,
     look_ups: Vec<LookUp>,
     load_s: f64,
@@ -203,6 +220,7 @@ impl Checker {
                 .add(0, "the history has a reply with no request", || format!("operation {id}"));
         };
         let kind = match (&track.outcome, &answer) {
+            _ if track.op.kind.is_by_name() => scheme::contradiction(track, sent, &answer),
             (Some((_, first)), _) if answer.is_outcome() && *first != answer => Some("an outcome changed"),
             (Some((known, _)), Answer::Pending) if *known < sent => Some("an outcome became open again"),
             (Some((known, _)), Answer::Refused(_)) if *known < sent && answer.is_backpressure() => {
@@ -231,6 +249,9 @@ impl Checker {
         if let Some(decision) = answer.decision() {
             track.called[usize::from(decision == Decision::Committed)] = Some(decision);
         }
+        if let Answer::Again(error) | Answer::Shed(error) = &answer {
+            track.last_error = Some(error.as_str().into());
+        }
         if answer.is_outcome() {
             track.outcome.get_or_insert((t, answer));
         }
@@ -242,7 +263,8 @@ impl Checker {
         ensure!(self.starts.iter().all(same_run), "the histories are of different runs; check each alone");
         let placement = Placement { machines: start.machines, copies: start.copies, alone: start.alone };
         ensure!(start.machines > placement.reserved(), "the history names too few machines");
-        let workload = Workload::parse(&start.workload, Some(start.seed), Some(start.copies))?;
+        let workload =
+            Workload::parse(&start.workload, Some(start.seed), Some(start.copies))?.with_hubs(start.hubs)?;
         let vanished: Vec<usize> =
             (0..start.machines).filter(|it| !self.finished_machines.contains(it)).collect();
         let mut findings = self.findings;
@@ -282,7 +304,10 @@ impl Checker {
             tracks.push(track);
         }
         let faults = faults::Faults::new(&workload, &self.others, &vanished, placement, &tracks);
-        let (escrows, ledgers, tables, others) = (self.escrows, self.ledgers, self.tables, self.others);
+        let (escrows, mut ledgers, tables, others) = (self.escrows, self.ledgers, self.tables, self.others);
+        if workload.scheme.is_some() {
+            scheme::renumber(&tracks, &mut ledgers, &mut self.banks);
+        }
         let run = Run {
             has_receipts: start.hold_swaps,
             directory: start.directory,
@@ -292,6 +317,7 @@ impl Checker {
             escrows,
             ledgers,
             tables,
+            banks: self.banks,
             others,
             look_ups: self.look_ups.into_values().collect(),
             faults,
@@ -299,7 +325,13 @@ impl Checker {
         };
 
         for (id, kind, example) in self.contradictions {
-            let excused = run.track(id).is_some_and(|track| run.faults.excuses(track, track.op.origin));
+            let excused = run.track(id).is_some_and(|track| match track.answer() {
+                // A bank that was restored must say that it does not know.
+                answer if track.op.kind.is_by_name() => {
+                    answer.and_then(Answer::decision).is_some_and(|it| run.faults.may_undo(track, it))
+                }
+                _ => run.faults.excuses(track, track.op.origin),
+            });
             findings.require(excused, 1, kind, || example);
         }
         faults::check(&run, &mut findings);

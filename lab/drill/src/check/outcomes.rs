@@ -14,13 +14,17 @@ use crate::{
 /// How long a promise with no stated deadline stays open.
 pub const OVERDUE: Micros = 30_000_000;
 /// Vats' clocks count milliseconds, and machines' clocks differ.
-const CLOCK_SLACK: Micros = 100_000;
+pub const CLOCK_SLACK: Micros = 100_000;
 const NO_FUNDS: &str = "insufficient funds";
 /// What the kernel and the examples say of lost state.
 const LOSS_REPORTS: [&str; 3] = ["PeerRestarted", "ledger_unavailable: ", "was restored"];
 const NOT_CONNECTED: &str = "is no mandate or ledger that the escrow has connected";
 
 pub fn check(run: &Run, findings: &mut Findings) {
+    fences(run, findings);
+    if run.workload.scheme.is_some() {
+        return;
+    }
     // By account, the most that could ever have been set aside or paid.
     let mut debits = HashMap::<_, i64>::default();
     for leg in run.tracks.iter().flat_map(|track| &track.op.legs).filter(|leg| leg.amount < 0) {
@@ -45,7 +49,6 @@ pub fn check(run: &Run, findings: &mut Findings) {
             findings.add(invariant, kind, describe);
         }
     }
-    fences(run, findings);
 }
 
 fn flaw(run: &Run, track: &Track, ended: Micros, answer: &Answer) -> Option<(u8, &'static str)> {
@@ -141,8 +144,7 @@ fn fences(run: &Run, findings: &mut Findings) {
             continue;
         };
         let seen_by_a_peer = |track: &&Track| {
-            let committed =
-                track.answer() == Some(&Answer::Committed) && track.op.kernels().any(|it| it == *kernel);
+            let committed = track.is_committed() && track.op.kernels().any(|it| it == *kernel);
             committed && track.op.at > backup + CLOCK_SLACK && track.ended() < Some(restore)
         };
         if let Some(track) = run.tracks.iter().find(seen_by_a_peer) {

@@ -10,6 +10,8 @@ use crate::{
 
 pub fn check(run: &Run, findings: &mut Findings) {
     let workload = &run.workload;
+    // Banks and hubs keep references, objects and open calls of their own.
+    let are_counts_known = workload.scheme.is_none();
     // By importer and exporter: the references that programs say they hold from before load.
     let mut standing = BTreeMap::<(usize, usize), u64>::new();
     for record in run.escrows.values() {
@@ -58,7 +60,7 @@ pub fn check(run: &Run, findings: &mut Findings) {
                 example,
             );
             findings.require(ours.outbox == 0, 5, "an outbox is not empty", example);
-            if !run.faults.may_differ(kernel) && !run.faults.may_differ(peer) {
+            if are_counts_known && !run.faults.may_differ(kernel) && !run.faults.may_differ(peer) {
                 // A linked peer's clients hold each ledger and its program.
                 let by_clients = u64::from(linked.contains(&peer)) * 2 * workload.ledgers() as u64;
                 let least = by_clients + standing.get(&(kernel, peer)).unwrap_or(&0);
@@ -84,9 +86,20 @@ pub fn check(run: &Run, findings: &mut Findings) {
         let (rows, example) = (tables.rows, || format!("kernel {kernel} has {:?}", tables.rows));
         let open = rows.open_promises + rows.suspended_calls + rows.trapped_calls + rows.in_flight;
         let waits_on_no_one = tables.peers.iter().all(|table| run.tables.contains_key(&table.peer));
-        findings.require(open == 0 || !waits_on_no_one, 5, "calls or promises remain open", example);
+        findings.require(
+            open == 0 || !waits_on_no_one || !are_counts_known,
+            5,
+            "calls or promises remain open",
+            example,
+        );
         if !run.faults.any_may_differ() {
             findings.require(rows.dead_letters == 0, 4, "messages were given up with no disk lost", example);
+            findings.require(
+                rows.trapped_calls == 0 || are_counts_known,
+                5,
+                "calls or promises remain open",
+                example,
+            );
             let baseline = run.others.iter().find_map(|event| match event {
                 Event::Baseline { kernel: counted, objects } if *counted == kernel => Some(*objects),
                 _ => None,
@@ -97,7 +110,7 @@ pub fn check(run: &Run, findings: &mut Findings) {
             let needed = baseline.map(|objects| objects + rows.imports + lent);
             let example = || format!("{}, and needs {needed:?} objects", example());
             let is_tidy = needed.is_none_or(|needed| rows.objects <= needed) && rows.promises == 0;
-            findings.require(is_tidy, 5, "garbage remains", example);
+            findings.require(is_tidy || !are_counts_known, 5, "garbage remains", example);
         }
     }
 }

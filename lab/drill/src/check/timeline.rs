@@ -7,7 +7,6 @@ use vatkeep_rig::Waits;
 
 use super::{Report, Run, Track, faults::Window, report::Figure};
 use crate::{
-    history::Answer,
     plan::{Micros, micros, seconds},
     workload::FaultKind,
 };
@@ -96,7 +95,7 @@ impl fmt::Display for Timeline {
 }
 
 fn committed_at(sample: &Sample<'_>) -> Option<Micros> {
-    sample.track.ended().filter(|_| sample.track.answer() == Some(&Answer::Committed))
+    sample.track.ended().filter(|_| sample.track.is_committed())
 }
 
 /// The waits that start in each whole second from `from` on.

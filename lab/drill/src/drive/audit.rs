@@ -19,7 +19,7 @@ use vatkeep_rig::examples::{self, Balance, Recovery, Summary, for_each_row, read
 
 use super::{
     load::Load,
-    recovery,
+    recovery, scheme,
     setup::{Program, as_operator},
     site::Site,
 };
@@ -60,6 +60,11 @@ fn has_delivered(status: &Status) -> bool {
 fn is_idle(status: &Status) -> bool {
     has_delivered(status)
         && status.rows.in_flight + status.rows.open_promises + status.rows.suspended_calls == 0
+}
+
+/// A bank or a hub always has a call open, which waits for its next row.
+fn at_rest(site: &Site) -> fn(&Status) -> bool {
+    if site.workload.scheme.is_some() { has_delivered } else { is_idle }
 }
 
 /// The counts that fall while garbage is being collected.
@@ -110,7 +115,7 @@ pub async fn drain(site: &Site, mut faults: JoinSet<()>, mut load: Load) {
     }
     site.board.meet("closed", Instant::now() + Duration::from_secs_f64(time.drain_s)).await;
     load.heard_all().await;
-    until_still(site, is_idle).await;
+    until_still(site, at_rest(site)).await;
 }
 
 /// Returns whether it finished in time. Tables are listed even if the kernels never went quiet.
@@ -126,7 +131,7 @@ pub async fn run(site: &Arc<Site>, patience: Duration) -> bool {
         )
         .await;
     site.board.meet("read", last_call).await;
-    let mut quiet = timeout_at(last_call, until_still(site, is_idle)).await.is_ok();
+    let mut quiet = timeout_at(last_call, until_still(site, at_rest(site))).await.is_ok();
     site.board.meet("quiet", deadline).await;
     let deadline = deadline.max(Instant::now() + patience.mul_f64(0.3));
     // An audit puts its own entries in outboxes, so every listing comes before any audit.
@@ -238,7 +243,8 @@ async fn records(site: &Site, kernel: usize) -> Result<()> {
         directory.escrows.iter().enumerate().map(|(place, program)| escrow(site, kernel, place, *program));
     let ledgers =
         directory.ledgers.iter().enumerate().map(|(place, program)| ledger(site, kernel, place, *program));
-    tokio::try_join!(try_join_all(escrows), try_join_all(ledgers)).map(drop)
+    tokio::try_join!(try_join_all(escrows), try_join_all(ledgers), scheme::audit::records(site, kernel))
+        .map(drop)
 }
 
 async fn escrow(site: &Site, kernel: usize, escrow: usize, program: Program) -> Result<()> {

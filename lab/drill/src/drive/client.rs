@@ -72,7 +72,7 @@ struct Failure {
 }
 
 /// An error here is an answer that no drill should get.
-fn interpret(reply: Result<Reply, Error>) -> Result<Answer, Error> {
+pub fn interpret(reply: Result<Reply, Error>) -> Result<Answer, Error> {
     Ok(match reply {
         Ok(Reply::Value(value)) if !value.as_str().starts_with('{') => Answer::Value(value.decode()?),
         Ok(Reply::Value(value)) => match value.decode()? {
@@ -131,7 +131,7 @@ pub async fn ask(site: &Site, kernel: usize, target: Ref, id: u64, due: Option<M
 }
 
 /// Until the round that is nearest to [`ASK_EVERY`] from now. Kernels' rounds are staggered.
-fn until_next_ask(site: &Site, kernel: usize) -> Duration {
+pub fn until_next_ask(site: &Site, kernel: usize) -> Duration {
     let (latest, offset) = (site.clock.now() + ASK_EVERY + ASK_ROUND / 2, kernel as Micros * 1000);
     site.clock.time_until(latest - (latest + offset) % ASK_ROUND)
 }

@@ -22,7 +22,7 @@ use vatkeep_proxy::Ends;
 use vatkeep_rig::Programs;
 
 use super::{
-    members, restarts, setup,
+    members, restarts, scheme, setup,
     site::{DOOR, Site},
 };
 use crate::{
@@ -96,6 +96,7 @@ pub fn start(site: &Arc<Site>) -> JoinSet<()> {
             let (site, fault, at_s) =
                 (site.clone(), fault.clone(), fault.at_s + fault.stagger_s * place as f64);
             let concerns_us = site.hosts(kernel)
+                || fault.kind == FaultKind::Move
                 || fault.kind.hits_links()
                 || fault.kind.amends_rosters()
                 || site.workload.loses_state(&fault);
@@ -116,7 +117,7 @@ async fn choose_copies(site: &Site, kernel: usize, fault: &Fault) -> Result<Vec<
     if let Some(copy) = fault.site {
         return Ok(vec![Slot { kernel, copy }]);
     }
-    if site.workload.copies == 1 || which == Which::All {
+    if site.workload.copies == 1 || which == Which::All || fault.kind == FaultKind::Move {
         return Ok(site.copies_of(kernel).collect());
     }
     // Only the copy that serves accepts a stream.
@@ -154,6 +155,8 @@ async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f6
         on_links(site, fault, &chosen, until_s).await;
     } else if fault.kind == FaultKind::Leave {
         members::leave(site, kernel, until_s).await?;
+    } else if fault.kind == FaultKind::Move {
+        scheme::move_bank(site, kernel, until_s).await?;
     } else if fault.kind == FaultKind::NewKey {
         members::change_keys(site, kernel, until_s).await?;
     } else {
@@ -166,11 +169,17 @@ async fn apply(site: &Site, index: usize, fault: &Fault, kernel: usize, at_s: f6
     match (fault.kind, restarted) {
         (FaultKind::WipeDisk, _) if site.workload.loses_state(fault) => setup::again(site, kernel).await,
         (FaultKind::RestoreOldDisk, _) if site.workload.loses_state(fault) => {
-            site.clock.until_s(site.workload.time.load_s).await;
+            if site.workload.scheme.is_none() {
+                site.clock.until_s(site.workload.time.load_s).await;
+            }
             if !here.is_empty() {
                 end_fence(site, &here).await?;
             }
-            setup::rename(site, kernel).await
+            setup::rename(site, kernel).await?;
+            if site.workload.scheme.is_some() && !here.is_empty() {
+                site.record(Event::Relinked { t: site.clock.now(), kernel });
+            }
+            Ok(())
         }
         (kind, Some(started)) if !kind.replaces_disk() => restarts::time(site, &here, started).await,
         _ => Ok(()),
@@ -342,7 +351,7 @@ async fn update_disk(site: &Site, slot: Slot) -> Result<u64> {
     Ok(order(site, slot, update).await?.unwrap_or(0))
 }
 
-/// A restored kernel is left fenced until load ends. Then the drill does what an operator with no newer store would.
+/// A restored kernel is left fenced until load ends, except in a scheme. Then the drill does what an operator with no newer store would.
 async fn end_fence(site: &Site, slots: &[Slot]) -> Result<()> {
     let kernel = slots[0].kernel;
     while slots.iter().any(|slot| site.slots[slot].lock().down > 0) {

@@ -17,7 +17,7 @@ use tokio::{
 use vatkeep_api::{Error, Json, Ref};
 use vatkeep_client::Request;
 
-use super::{client, site::Site};
+use super::{client, scheme, site::Site};
 use crate::{
     history::{Event, Notice},
     plan::{Micros, Plan, micros, seconds},
@@ -58,8 +58,15 @@ impl Extend<Event> for Earlier {
 
 /// Each task of the load holds a clone, and [`Load::ended`] returns when the last is dropped.
 type Running = mpsc::Sender<()>;
-/// The kernel, URL and ID of each operation that has an outcome.
-type Finished = Arc<Mutex<Vec<(usize, Ref, u64)>>>;
+type Finished = Arc<Mutex<Vec<Ended>>>;
+
+/// An operation that has an outcome, as a look-up needs it.
+#[derive(Clone, Copy)]
+enum Ended {
+    /// Its kernel, URL and ID.
+    Call(usize, Ref, u64),
+    Payment(scheme::client::Payment),
+}
 
 /// When the load was ended early, if it was.
 type Stop = watch::Sender<Option<Micros>>;
@@ -120,6 +127,10 @@ pub fn start(site: &Arc<Site>, earlier: Earlier, stop_when_behind: bool) -> Load
             }
         }
     }
+    for &hub in workload.roles.hubs.iter().filter(|hub| site.is_home(**hub)) {
+        let (site, running) = (site.clone(), running.clone());
+        tokio::spawn(async move { (scheme::close_windows(&site, hub).await, running) });
+    }
     let (site, runtime) = (Arc::downgrade(site), Handle::current());
     std::thread::spawn({
         let (site, runtime, finished, running) =
@@ -178,8 +189,13 @@ fn generate(
                 None => None,
             };
             let (origin, id) = (op.origin, op.id);
-            client::submit(&site, op, late.is_some(), |target| finished.lock().push((origin, target, id)))
-                .await;
+            let note = |ended| finished.lock().push(ended);
+            if op.kind.is_by_name() {
+                scheme::client::submit(&site, op, late.is_some(), |paid| note(Ended::Payment(paid))).await;
+            } else {
+                client::submit(&site, op, late.is_some(), |target| note(Ended::Call(origin, target, id)))
+                    .await;
+            }
             drop(running);
         });
         runtime.spawn(async move {
@@ -215,9 +231,17 @@ fn ask_for_old(
         let wait = weak.upgrade()?.clock.time_until(due);
         std::thread::sleep(wait);
         let chosen = rng.choice(finished.lock().iter()).copied();
-        if let Some((kernel, target, id)) = chosen {
+        if let Some(ended) = chosen {
             let (site, running) = (weak.upgrade()?, running.clone());
-            runtime.spawn(async move { (client::ask(&site, kernel, target, id, Some(due)).await, running) });
+            runtime.spawn(async move {
+                let answer = match ended {
+                    Ended::Call(kernel, target, id) => {
+                        client::ask(&site, kernel, target, id, Some(due)).await
+                    }
+                    Ended::Payment(payment) => scheme::client::ask(&site, payment, Some(due)).await,
+                };
+                (answer, running)
+            });
         }
     }
 }

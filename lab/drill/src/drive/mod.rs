@@ -14,6 +14,7 @@ mod members;
 mod moves;
 mod recovery;
 mod restarts;
+mod scheme;
 mod setup;
 mod site;
 
@@ -77,7 +78,6 @@ pub fn run<T: Extend<Event> + Send + 'static>(
     sink: T,
     watch: impl AsyncFnMut(Phase, &Network) -> Result<()>,
 ) -> Result<T> {
-    ensure!(workload.scheme.is_none(), "the drill cannot run a [scheme] yet");
     let machine = options.machines.this(workload)?;
     let mut earlier = load::Earlier::default();
     let mut file = None;
@@ -101,6 +101,7 @@ pub fn run<T: Extend<Event> + Send + 'static>(
         alone: machine.placement.alone,
         hold_swaps: options.programs.hold_swaps,
         directory: recovery::directory_kernel(workload, &options.programs)?,
+        hubs: workload.scheme.as_ref().map(|_| workload.roles.hubs.len()),
         run: machine.run,
     }));
     for limit in &options.waived {

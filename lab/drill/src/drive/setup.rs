@@ -20,7 +20,7 @@ use vatkeep_client::{Admin, Client, Error, Ref};
 use vatkeep_rig::examples;
 use vatkeep_wire::Name;
 
-use super::{recovery, site::Site};
+use super::{recovery, scheme, site::Site};
 use crate::{
     check::is_backpressure,
     history::Event,
@@ -38,7 +38,7 @@ pub struct Program {
     pub example: Ref,
 }
 
-/// Each station of a kernel, with its ledger.
+/// Each station of a kernel, with its ledger, or with a bank's mandate.
 type Roster = Vec<(Ref, Ref)>;
 
 /// The URLs that one kernel's clients use.
@@ -48,6 +48,8 @@ pub struct Directory {
     pub escrows: Vec<Program>,
     pub ledgers: Vec<Program>,
     pub peers: BTreeMap<usize, Roster>,
+    /// The root of its bank or hub.
+    pub companion: Option<Ref>,
 }
 
 pub async fn run(site: &Arc<Site>) -> Result<()> {
@@ -57,6 +59,7 @@ pub async fn run(site: &Arc<Site>) -> Result<()> {
         !(site.programs.hold_swaps && needs_examples.contains(&true)),
         "--hold-swaps has no `pipelined`, `long_hold`, `throw` or `handoff`"
     );
+    ensure!(!site.programs.hold_swaps || site.workload.scheme.is_none(), "--hold-swaps has no banks");
     site.slots.iter().for_each(|(slot, faults)| site.network.set_args(*slot, faults.lock().args()));
     site.network.start_all().await?;
     let mut kernels = JoinSet::new();
@@ -137,7 +140,9 @@ async fn build(site: &Site, kernel: usize) -> Result<Directory> {
         let mut directory = provision(site, kernel, &admin).await?;
         let links =
             site.workload.peers[kernel].keys().map(|peer| link(site, kernel, *peer, &admin, &directory));
-        let rosters = try_join_all(links).await?;
+        let (rosters, companion) =
+            tokio::try_join!(try_join_all(links), scheme::set_up(site, kernel, &admin, &directory))?;
+        directory.companion = companion;
         directory.peers = site.workload.peers[kernel].keys().copied().zip(rosters).collect();
         let peers = directory.peers.iter().map(|(peer, roster)| (*peer, roster)).collect();
         connections::connect(site, kernel, &directory.escrows, peers).await?;
@@ -173,11 +178,14 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
     };
     let (escrows, ledgers) =
         tokio::try_join!(deploy("escrow", workload.escrows()), deploy("ledger", workload.ledgers()))?;
-    let roster: Roster = ledgers.iter().map(|program| (program.helper, program.example)).collect();
+    let mut roster: Roster = ledgers.iter().map(|program| (program.helper, program.example)).collect();
+    if workload.roles.is_bank(kernel) {
+        roster[0].1 = scheme::mandate(site, kernel, ledgers[0].example).await?;
+    }
     client.call::<()>(ledgers[0].helper, "set_roster", &(roster,)).await?;
     record_baseline(site, kernel, admin).await?;
     site.board.post(&format!("name {kernel} {generation}"), &admin.share(ledgers[0].helper).await?);
-    Ok(Directory { generation, escrows, ledgers, peers: BTreeMap::new() })
+    Ok(Directory { generation, escrows, ledgers, peers: BTreeMap::new(), companion: None })
 }
 
 pub async fn record_baseline(site: &Site, kernel: usize, admin: &Admin) -> Result<()> {

@@ -22,7 +22,8 @@ use vatkeep_rig::{Ids, Programs, probe};
 
 use super::{Options, board::Board, clock::Clock, faults::SlotFaults, machines::Machine, setup::Directory};
 use crate::{
-    history::{Event, Recorder},
+    history::{Event, Recorder, return_id},
+    plan::Part,
     workload::Workload,
 };
 
@@ -50,6 +51,8 @@ pub struct Site {
     pub overdue: Handle,
     /// Set once a kernel here has compiled the drill's module into the machine's cache.
     pub compiled: OnceCell<()>,
+    /// The same for the bank's.
+    pub compiled_bank: OnceCell<()>,
     /// Whether load had begun when this machine started.
     pub resumed: bool,
     /// Where clients reach each copy through the proxy, if this is the only machine and they must.
@@ -127,6 +130,7 @@ impl Site {
             directory_kernel,
             kernels: Vec::new(),
             compiled: OnceCell::new(),
+            compiled_bank: OnceCell::new(),
             resumed: clock.has_begun(),
             log_dir: options.keep.clone().filter(|_| data.is_some()),
             machine,
@@ -154,9 +158,17 @@ impl Site {
         self.recorder.record(event);
     }
 
-    /// The operation that a vat's records name by this ID.
+    /// The operation that a vat's records name by this ID, or a [`return_id`].
     pub fn operation(&self, id: &str) -> Result<u64> {
-        self.ids.number(id).with_context(|| format!("no client was given the ID `{id}`"))
+        let number = match *Vec::from_iter(id.strip_prefix("return~").iter().flat_map(|it| it.split('~'))) {
+            [payment, _digest, part] => self
+                .ids
+                .number(payment)
+                .zip(part.parse().ok())
+                .map(|(payment, part)| return_id(Part { payment, part })),
+            _ => self.ids.number(id),
+        };
+        number.with_context(|| format!("no client was given the ID `{id}`"))
     }
 
     pub fn trouble(&self, what: impl std::fmt::Display) {

@@ -1,5 +1,7 @@
 //! Which kernels of a scheme are hubs and banks, and which hub each bank sends through.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, ensure};
 
 use super::{FaultKind, Workload};
@@ -48,6 +50,17 @@ impl Roles {
 }
 
 impl Workload {
+    /// The number of each window that is closed under load, with its time.
+    pub fn closes(&self) -> impl Iterator<Item = (u64, f64)> {
+        let window_s = self.scheme.as_ref().map_or(f64::INFINITY, |scheme| scheme.window_s);
+        (1..).map(move |number| (number, number as f64 * window_s)).take_while(|it| it.1 < self.time.load_s)
+    }
+
+    /// Those, and the one that is closed after the drain.
+    pub fn windows(&self) -> RangeInclusive<u64> {
+        1..=self.closes().count() as u64 + 1
+    }
+
     /// With only the first `count` of the file's hubs. The other hubs' kernels stay idle.
     pub fn with_hubs(mut self, count: Option<usize>) -> Result<Self> {
         let (Some(count), most) = (count, self.roles.hubs.len()) else { return Ok(self) };

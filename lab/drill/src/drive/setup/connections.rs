@@ -12,6 +12,9 @@ const CALLS_AT_ONCE: usize = 32;
 impl Workload {
     /// Whether the escrows of `origin` connect the ledgers of `peer`.
     pub fn settles_at(&self, origin: usize, peer: usize) -> bool {
+        if self.scheme.is_some() {
+            return self.roles.is_hub(origin) && self.roles.is_bank(peer);
+        }
         let mut streams = self.streams.iter().map(|stream| stream.get_ref());
         self.peers[origin].contains_key(&peer)
             && streams.any(|stream| {
