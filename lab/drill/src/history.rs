@@ -358,7 +358,7 @@ pub fn return_id(Part { payment, part }: Part) -> u64 {
     u64::from(part) << 44 | payment
 }
 
-/// A closed window of one hub.
+/// A closed window, as one hub gave it.
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Window {
     pub hub: usize,
@@ -387,7 +387,6 @@ pub struct Statement {
 /// The ID and amount of each of one bank's payments in one window.
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub struct Netted {
-    pub hub: usize,
     pub number: u64,
     pub payments: Vec<(u64, i64)>,
 }

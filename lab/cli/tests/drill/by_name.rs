@@ -72,10 +72,10 @@ impl Doctor {
 
     /// Each answer to the close of the window that has this payment.
     fn closes(&mut self, op: &Operation) -> Vec<&mut Window> {
-        let &mut Netted { hub, number, .. } = self.netted(op, 0);
+        let number = self.netted(op, 0).number;
         let windows =
             self.0.iter_mut().filter_map(|it| if let Event::Window(it) = it { Some(it) } else { None });
-        windows.filter(|it| (it.hub, it.number) == (hub, number)).collect()
+        windows.filter(|it| it.number == number).collect()
     }
 
     fn was_told(&self, op: u64, wanted: impl Fn(&Answer) -> bool) -> bool {

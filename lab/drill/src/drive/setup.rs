@@ -146,6 +146,9 @@ async fn build(site: &Site, kernel: usize) -> Result<Directory> {
         directory.peers = site.workload.peers[kernel].keys().copied().zip(rosters).collect();
         let peers = directory.peers.iter().map(|(peer, roster)| (*peer, roster)).collect();
         connections::connect(site, kernel, &directory.escrows, peers).await?;
+        if let Some(root) = companion {
+            scheme::open(site, kernel, root).await?;
+        }
         Ok(directory)
     })
     .await

@@ -1,4 +1,4 @@
-//! Each payment is in one window of one hub, and the positions are the sums of those.
+//! Each payment is in one window, and the positions are the sums of those.
 
 use std::collections::BTreeMap;
 
@@ -14,21 +14,23 @@ pub fn check(run: &Run, paid: &Paid, findings: &mut Findings) {
     let mut windows = BTreeMap::<_, &Window>::new();
     for event in &run.others {
         let Event::Window(window) = event else { continue };
-        let first = *windows.entry((window.hub, window.number)).or_insert(window);
-        findings
-            .require(first == window, 7, "a closed window changed", || format!("{first:?}, then {window:?}"));
+        let first = *windows.entry(window.number).or_insert(window);
+        findings.require(first.positions == window.positions, 7, "a closed window changed", || {
+            format!("{first:?}, then {window:?}")
+        });
         let sum: i128 = window.positions.values().map(|net| i128::from(*net)).sum();
         findings.require(sum == 0, 7, "positions do not sum to zero", || format!("{window:?}"));
     }
-    for place in workload.roles.hubs.iter().flat_map(|hub| workload.windows().map(|number| (*hub, number))) {
-        findings
-            .require(windows.contains_key(&place), 0, "a window was never closed", || format!("{place:?}"));
+    for number in workload.windows() {
+        findings.require(windows.contains_key(&number), 0, "a window was never closed", || {
+            format!("window {number}")
+        });
     }
     // For each leg: how many windows list it, and the last of them.
-    let mut listed = vec![[(0_u8, (0, 0)); 2]; run.tracks.len()];
+    let mut listed = vec![[(0_u8, 0); 2]; run.tracks.len()];
     for (&bank, record) in &run.banks {
-        for &Netted { hub, number, ref payments } in &record.netted {
-            let here = || format!("window {number} of hub {hub}, for the bank at kernel {bank}");
+        for &Netted { number, ref payments } in &record.netted {
+            let here = || format!("window {number}, for the bank at kernel {bank}");
             for &(id, amount) in payments {
                 let leg = usize::from(amount > 0);
                 let is_its = |place: &usize| {
@@ -36,16 +38,14 @@ pub fn check(run: &Run, paid: &Paid, findings: &mut Findings) {
                     (leg.kernel, leg.amount) == (bank, amount)
                 };
                 match run.place(id).filter(is_its) {
-                    Some(place) => {
-                        listed[place][leg] = (listed[place][leg].0.saturating_add(1), (hub, number))
-                    }
+                    Some(place) => listed[place][leg] = (listed[place][leg].0.saturating_add(1), number),
                     None => findings.add(7, "a window has a payment that no one made", || {
                         format!("{amount} for operation {id} in {}", here())
                     }),
                 }
             }
             let sum: i64 = payments.iter().map(|(_, amount)| amount).sum();
-            let net = windows.get(&(hub, number)).map(|it| it.positions.get(&bank).copied().unwrap_or(0));
+            let net = windows.get(&number).map(|it| it.positions.get(&bank).copied().unwrap_or(0));
             let example = || format!("{}: {net:?}, and not {sum}", here());
             findings.require(
                 net.is_none_or(|net| net == sum),
@@ -63,7 +63,7 @@ pub fn check(run: &Run, paid: &Paid, findings: &mut Findings) {
     for ((track, is_paid), [debit, credit]) in run.tracks.iter().zip(paid).zip(listed) {
         if track.op.legs.iter().all(|leg| run.banks.contains_key(&leg.kernel)) {
             let example =
-                || format!("{:?}, paid: {is_paid}; times and (hub, window): {debit:?}, {credit:?}", track.op);
+                || format!("{:?}, paid: {is_paid}; times and window: {debit:?}, {credit:?}", track.op);
             let is_right = debit == credit && debit.0 == u8::from(*is_paid);
             findings.require(
                 is_right,

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 use vatkeep_client::Ref;
 
-use super::{CALLS_AT_ONCE, RETRY, Site, close_window, companion, insist, join};
+use super::{CALLS_AT_ONCE, RETRY, Site, close_window, companion, insist};
 use crate::history::{BankRecord, Event, Netted, Statement};
 
 const PAGE_ROWS: usize = 1000;
@@ -72,7 +72,6 @@ async fn statement(site: &Site, bank: (usize, Ref), account: u64) -> Result<Stat
     })
 }
 
-/// A bank lists the windows of the hub that it has joined, so it joins each in turn.
 async fn netted(site: &Site, bank: (usize, Ref)) -> Result<Vec<Netted>> {
     #[derive(Deserialize)]
     struct Row {
@@ -80,16 +79,13 @@ async fn netted(site: &Site, bank: (usize, Ref)) -> Result<Vec<Netted>> {
         amount: i64,
     }
     let (windows, mut netted) = (site.workload.windows(), Vec::new());
-    for &hub in &site.workload.roles.hubs {
-        join(site, bank, hub).await?;
-        while !is_closed(site, bank, *windows.end()).await? {
-            sleep(RETRY).await;
-        }
-        for number in windows.clone() {
-            let rows: Vec<Row> = rows(site, bank, "window_payments", &[json!(number)]).await?;
-            let payments = rows.iter().map(|row| Ok((site.operation(&row.id)?, row.amount)));
-            netted.push(Netted { hub, number, payments: payments.collect::<Result<_>>()? });
-        }
+    while !is_closed(site, bank, *windows.end()).await? {
+        sleep(RETRY).await;
+    }
+    for number in windows {
+        let rows: Vec<Row> = rows(site, bank, "window_payments", &[json!(number)]).await?;
+        let payments = rows.iter().map(|row| Ok((site.operation(&row.id)?, row.amount)));
+        netted.push(Netted { number, payments: payments.collect::<Result<_>>()? });
     }
     Ok(netted)
 }

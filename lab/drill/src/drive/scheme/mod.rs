@@ -93,7 +93,6 @@ pub async fn set_up(site: &Site, kernel: usize, admin: &Admin, urls: &Directory)
     let deploy_bank = || deploy(BANK, vatkeep_vats::BANK, urls.ledgers[0].example);
     site.compiled_bank.get_or_try_init(async || deploy_bank().await.map(drop)).await?;
     let bank = (kernel, deploy_bank().await?);
-    join(site, bank, roles.hub_of(kernel, false)).await?;
     let load = |(first, count): (u64, u64)| async move {
         let row = |it| json!({"alias": alias(kernel, it), "account": it, "name": holder(kernel, it)});
         insist::<()>(site, bank, "set_aliases", &(Vec::from_iter((first..first + count).map(row)),)).await
@@ -103,8 +102,37 @@ pub async fn set_up(site: &Site, kernel: usize, admin: &Admin, urls: &Directory)
     Ok(Some(bank.1))
 }
 
+/// For a hub whose escrow has connected every ledger, or a bank. The hubs link to each other, and then the banks join them.
+pub async fn open(site: &Site, kernel: usize, root: Ref) -> Result<()> {
+    let (roles, key) = (&site.workload.roles, |step: &str, hub: usize| format!("{step} {hub}"));
+    let await_hub = async |step, hub| site.board.read::<bool>(site.machines_of(hub), &key(step, hub)).await;
+    if roles.is_bank(kernel) {
+        await_hub("linked", roles.hub_of(kernel, false)).await?;
+        return join(site, (kernel, root), roles.hub_of(kernel, false)).await;
+    }
+    site.board.post(&key("connected", kernel), &true);
+    if let Some(hubs) = several_hubs(site) {
+        for &hub in &roles.hubs {
+            await_hub("connected", hub).await?;
+        }
+        insist::<()>(site, (kernel, root), "link", &(hubs,)).await?;
+    }
+    site.board.post(&key("linked", kernel), &true);
+    Ok(())
+}
+
+/// Their addresses. A single hub needs no list, and so may be of any release.
+fn several_hubs(site: &Site) -> Option<Vec<String>> {
+    let hubs = &site.workload.roles.hubs;
+    (hubs.len() > 1).then(|| hubs.iter().map(|hub| address(site, *hub, HUB)).collect())
+}
+
 async fn join(site: &Site, bank: (usize, Ref), hub: usize) -> Result<()> {
-    insist(site, bank, "join", &(address(site, hub, HUB),)).await
+    let hub = address(site, hub, HUB);
+    match several_hubs(site) {
+        Some(hubs) => insist(site, bank, "join", &(hub, hubs)).await,
+        None => insist(site, bank, "join", &(hub,)).await,
+    }
 }
 
 /// To the next hub, and back at `until_s`.
@@ -119,7 +147,7 @@ pub async fn move_bank(site: &Site, kernel: usize, until_s: f64) -> Result<()> {
     join(site, bank, roles.hub_of(kernel, false)).await
 }
 
-/// Every window but the last, which the audit closes.
+/// Every window but the last, which the audit closes. Each hub is asked, so all but one get a repeat.
 pub async fn close_windows(site: &Site, hub: usize) {
     for (number, at_s) in site.workload.closes() {
         site.clock.until_s(at_s).await;
