@@ -1,10 +1,10 @@
-//! Payments by name, as banks make them: each to an alias at another bank, through one hub.
+//! Payments by name, as banks make them: each to an alias at another bank, or now and then to its number.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::bank::Scheme;
 use crate::report::Report;
@@ -15,9 +15,15 @@ use crate::waits::{Waits, ms_since, s_since, seconds};
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// The hub and the directory have a kernel each, beside theirs.
+    /// Each hub and the directory have a kernel each, beside theirs.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
     banks: u16,
+    /// Each bank sends through one of them.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    hubs: u16,
+    /// Of 100 payments, how many give an account's number in place of an alias and a name.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(..=100))]
+    by_number: u32,
     /// Over all the banks, each with an alias. They are drawn by Zipf 0.99 within each.
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
     accounts: u64,
@@ -35,18 +41,19 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
-    let all = 0..usize::from(args.banks) + 2;
+    let all = 0..usize::from(args.hubs) + usize::from(args.banks) + 1;
     let rig = args.upkeep.rig(rig, all.end).await?;
     let start = Instant::now();
-    let scheme = Scheme::open(&rig, args.accounts.div_ceil(args.banks.into())).await?;
+    let scheme = Scheme::open(&rig, args.hubs.into(), args.accounts.div_ceil(args.banks.into())).await?;
     report.figure("set_up_s", s_since(start));
     rig.quiet(all.clone()).await?;
 
     let upkeep = args.upkeep.start(&scheme.books, Some(&scheme)).await?;
-    let (cranks_before, paying) = (rig.cranks().await?, scheme.clone());
+    let (cranks_before, paying, by_number) = (rig.cranks().await?, scheme.clone(), args.by_number);
     let pay = move |rng: &mut SmallRng| {
         let (scheme, deal) = (paying.clone(), paying.books.draw(rng, 1));
-        async move { scheme.pay(&deal).await.map(|()| true) }
+        let is_by_number = rng.random_ratio(by_number, 100);
+        async move { scheme.pay(&deal, is_by_number).await.map(|()| true) }
     };
     let warm_up = args.upkeep.warm_up(args.seconds);
     let (payments, seconds, cpu_s) = hold_by(&rig, args.window, [warm_up, args.seconds], pay.clone()).await?;

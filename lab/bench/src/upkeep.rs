@@ -77,8 +77,8 @@ impl Args {
         for (progress, rows_before) in &mut upkeep.feeds {
             progress.wait_for(|progress| progress.pruned >= *rows_before).await?;
         }
-        if let Some(Scheme { hub, banks, .. }) = scheme {
-            upkeep.jobs.spawn(prune_hub(hub.clone(), self.keep_s));
+        if let Some(Scheme { hubs, banks, .. }) = scheme {
+            upkeep.jobs.spawn(prune_hub(hubs[0].clone(), self.keep_s));
             banks.iter().for_each(|bank| _ = upkeep.jobs.spawn(prune_bank(bank.clone(), self.keep_s)));
         }
         Ok(upkeep)

@@ -1,11 +1,11 @@
-//! Banks that pay each other's aliases through one hub.
+//! Banks that pay each other's aliases through hubs.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use rand_distr::Zipf;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::sleep;
 use vatkeep_client::{Error, Ref};
@@ -18,10 +18,27 @@ use crate::waits::{PATIENCE, POLL, pieces, together};
 const ALIASES_AT_ONCE: u64 = 1000;
 
 pub struct Scheme {
-    /// Its one escrow and its ledgers, with what each balance must be.
+    /// Its escrows and ledgers, with what each balance must be.
     pub books: Arc<Bank>,
-    pub hub: Object,
+    pub hubs: Vec<Object>,
     pub banks: Vec<Object>,
+}
+
+#[derive(Serialize)]
+struct Order<'a> {
+    id: &'a str,
+    account: u64,
+    to: To,
+    amount: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum To {
+    Alias(String),
+    Account { ledger: String, account: u64 },
 }
 
 fn member(place: usize) -> String {
@@ -37,26 +54,41 @@ fn holder(account: u64) -> String {
 }
 
 impl Scheme {
-    /// The first kernel has the hub, the last the directory, and each of the others a bank.
-    pub async fn open(rig: &Arc<Rig>, accounts_each: u64) -> Result<Arc<Self>> {
+    /// The first kernels have the hubs, the last the directory, and each of the others a bank. The banks take turns at the hubs.
+    pub async fn open(rig: &Arc<Rig>, hub_count: usize, accounts_each: u64) -> Result<Arc<Self>> {
         let last = rig.network.kernels() - 1;
         let address = |kernel: usize, vat: &str| format!("{}/{vat}", rig.network.id(kernel));
         rig.deploy(last, "directory", vatkeep_vats::DIRECTORY).await?;
         let directory = address(last, "directory");
-        let escrow = rig.deploy(0, "escrow", vatkeep_vats::ESCROW).await?;
-        escrow.call::<()>("enrol", (&directory,)).await?;
-        let hub = rig.deploy_with(0, "hub", vatkeep_vats::HUB, &(escrow.url,)).await?;
+        let (mut escrows, mut hubs) = (Vec::new(), Vec::new());
+        for kernel in 0..hub_count {
+            let object = rig.deploy(kernel, "escrow", vatkeep_vats::ESCROW).await?;
+            object.call::<()>("enrol", (&directory,)).await?;
+            hubs.push(rig.deploy_with(kernel, "hub", vatkeep_vats::HUB, &(object.url,)).await?);
+            escrows.push(Escrow { object, ledgers: Vec::new() });
+        }
+        let addresses = Vec::from_iter((0..hub_count).map(|kernel| address(kernel, "hub")));
+        for hub in hubs.iter().filter(|_| hub_count > 1) {
+            hub.call::<()>("link", (&addresses,)).await?;
+        }
 
-        let (mut ledgers, mut tellers, mut banks) = (Vec::new(), Vec::new(), Vec::new());
-        for (place, kernel) in (1..last).enumerate() {
+        let (mut ledgers, mut banks) = (Vec::new(), Vec::new());
+        for (place, kernel) in (hub_count..last).enumerate() {
             let ledger = rig.deploy_with(kernel, "ledger", vatkeep_vats::LEDGER, &("EUR",)).await?;
             ledger.call::<()>("enrol", (&directory,)).await?;
-            let terms = json!({"debit": [[0, u64::MAX]], "limit": i64::MAX});
-            let mandate = rig.introduce(&ledger.make("mandate", ("hub", terms)).await?, 0).await?;
-            tellers.push((place, escrow.call::<Ref>("connect", (member(place), mandate)).await?));
             let bank = rig.deploy_with(kernel, "bank", vatkeep_vats::BANK, &(ledger.url,)).await?;
-            hub.call::<()>("admit", (member(place), address(kernel, "bank"))).await?;
-            bank.call::<()>("join", (address(0, "hub"),)).await?;
+            let terms = json!({"debit": [[0, u64::MAX]], "limit": i64::MAX});
+            let mandate = ledger.make("mandate", ("hub", terms)).await?;
+            for (escrow, hub) in escrows.iter_mut().zip(&hubs) {
+                let mandate = rig.introduce(&mandate, hub.kernel).await?;
+                let teller = escrow.object.call::<Ref>("connect", (member(place), mandate)).await?;
+                escrow.ledgers.push((place, teller));
+                hub.call::<()>("admit", (member(place), address(kernel, "bank"))).await?;
+            }
+            match &addresses[..] {
+                [only] => bank.call::<()>("join", (only,)).await?,
+                all => bank.call::<()>("join", (&all[place % hub_count], all)).await?,
+            }
             ledgers.push(ledger);
             banks.push(bank);
         }
@@ -66,18 +98,18 @@ impl Scheme {
             Ok(ledger)
         });
         let books = Bank {
-            escrows: vec![Escrow { object: escrow, ledgers: tellers }],
+            escrows,
             ledgers: together(banks.len(), loads).await?,
             accounts: Zipf::new(accounts_each as f64, 0.99)?,
             memo: None,
             ids: rig.ids.clone(),
             has_receipts: false,
         };
-        Ok(Arc::new(Self { books: Arc::new(books), hub, banks }))
+        Ok(Arc::new(Self { books: Arc::new(books), hubs, banks }))
     }
 
-    /// Pays a swap's payee by alias, with a check of the name, under an idempotency key.
-    pub async fn pay(&self, deal: &Deal) -> Result<()> {
+    /// Pays a swap's payee by alias, with a check of the name, or else by number, under an idempotency key.
+    pub async fn pay(&self, deal: &Deal, is_by_number: bool) -> Result<()> {
         #[derive(Debug, Deserialize)]
         struct Payment {
             id: String,
@@ -92,10 +124,12 @@ impl Scheme {
         }
         let [(from, account, _), (to, payee, amount)] = deal.legs[..] else { unreachable!("it is a swap") };
         let (id, bank) = (self.books.ids.draw(), &self.banks[from]);
-        let order = json!({
-            "id": id, "account": account, "amount": amount,
-            "to": format!("{}@{}", alias(payee), member(to)), "name": holder(payee),
-        });
+        let (address, name) = (To::Alias(format!("{}@{}", alias(payee), member(to))), Some(holder(payee)));
+        let order = Order { id: &id, account, amount, to: address, name };
+        let order = match is_by_number {
+            true => Order { to: To::Account { ledger: member(to), account: payee }, name: None, ..order },
+            false => order,
+        };
         let (mut key, start) = (id.clone(), Instant::now());
         let paid: Payment = loop {
             match bank.client.call_with_key(bank.url, "pay", &(&order,), &key).await {
