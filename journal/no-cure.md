@@ -23,7 +23,7 @@ an independent reader to refute. Those that stood are in [the known issues](../d
 | A repeat with no age runs again | The key is new, and first comes after the restore. | It came after the backup too, and only the lost store knew. |
 | A past balance, with no directory | It is 11:00, so the restored ledger must take payments, and later answer for noon. | It has answered for noon, and every clock that is left has been set back to 11:00. |
 | `urls.revoked` goes back too | Nothing was revoked since the image. | Something was, and no other machine lists it. |
-| The archive lags while its rows are sent again | The archive is away for an hour, or loses an object, and no copy is ever lost. Payments may not wait for it, and no wait may pass 60 s. | Every copy is lost a second after the archive's return. What it lacks takes minutes to send, whether or not the kernel confirms more meanwhile. [To stop then](archive.md#whether-a-running-kernel-waits-for-a-second-pass) would bound only the addition. |
+| The archive lags while its rows are sent again | The archive is away for an hour, or loses an object, and no copy is ever lost. Payments may not wait for it, and no wait may pass 60 s. | Every copy is lost a second after the archive's return. What it lacks takes minutes to send, whether or not the kernel confirms more meanwhile. [To stop then](archive.md#whether-a-running-kernel-waits-for-a-second-pass) would bound only the addition. To write each object twice would outlast the loss of one, and move the limit to two. |
 | Two flattened fields take one number | The type is a tagged enum whose variant flattens a struct with an amount. | That struct is flattened once more, beside a float of the same name. Both make the same calls and errors on every input. To write the result out and compare needs `Serialize` of every result, and WebAssembly has no flag for an inexact cast. |
 
 Four more need no second run:
