@@ -9,6 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
@@ -17,8 +18,9 @@ use wasmtime::Engine;
 
 use crate::rewrite;
 
-/// The kernel that holds a file's lock may have been paused, so no one waits for it for ever.
-const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+/// The kernel that holds a file's lock dates the file anew while it compiles. One that has not for so long may have been paused.
+const LOCK_PATIENCE: Duration = Duration::from_millis(if cfg!(test) { 1000 } else { 10_000 });
+const SIGNS_PER_PATIENCE: u32 = 10;
 /// Code that has not been loaded for this long is removed when other code is added.
 const KEPT: Duration = Duration::from_hours(90 * 24);
 
@@ -58,7 +60,8 @@ impl Cache {
             Ok(Found::Missing(file)) => Some(file),
             Err(_) => None,
         };
-        let code = compile().inspect_err(|_| file.iter().for_each(|_| _ = fs::remove_file(&path)))?;
+        let code = showing_life(file.as_ref(), compile);
+        let code = code.inspect_err(|_| file.iter().for_each(|_| _ = fs::remove_file(&path)))?;
         if let Some(file) = file {
             let contents = [blake3::keyed_hash(name.as_bytes(), &code).as_bytes(), &code[..]].concat();
             let written = file.write_all_at(&contents, 0).and_then(|()| file.set_len(contents.len() as u64));
@@ -84,7 +87,7 @@ impl Cache {
     /// Of many kernels that start at once, one compiles and the others wait for it here.
     fn find(&self, path: &Path, name: &blake3::Hash) -> io::Result<Found> {
         make_private(&self.dir)?;
-        let started = Instant::now();
+        let mut last_sign = (None, Instant::now());
         loop {
             let mut file =
                 File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
@@ -107,12 +110,29 @@ impl Cache {
             if locked {
                 return Ok(Found::Missing(file));
             }
-            if started.elapsed() > LOCK_PATIENCE {
+            let date = Some(file.metadata()?.modified()?);
+            if date != last_sign.0 {
+                last_sign = (date, Instant::now());
+            } else if last_sign.1.elapsed() > LOCK_PATIENCE {
                 return Err(io::Error::other("another process keeps it locked"));
             }
             thread::sleep(Duration::from_millis(25));
         }
     }
+}
+
+/// A compiler gives way to other work, so on a busy machine it takes long. If all who wait gave up, each would take longer still.
+fn showing_life<T>(file: Option<&File>, work: impl FnOnce() -> T) -> T {
+    let Some(file) = file else { return work() };
+    thread::scope(|scope| {
+        let (_working, ended) = mpsc::channel::<()>();
+        _ = thread::Builder::new().spawn_scoped(scope, move || {
+            while ended.recv_timeout(LOCK_PATIENCE / SIGNS_PER_PATIENCE) == Err(RecvTimeoutError::Timeout) {
+                _ = file.set_modified(SystemTime::now());
+            }
+        });
+        work()
+    })
 }
 
 fn name_of(engine: &Engine, code: CodeId) -> blake3::Hash {
@@ -136,4 +156,41 @@ fn make_private(dir: &Path) -> io::Result<()> {
         ));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CODE: CodeId = CodeId([7; 32]);
+
+    fn cache(home: &Path) -> Cache {
+        Cache::new(home.join("cache"), true)
+    }
+
+    #[test]
+    fn a_slow_compiler_is_waited_for() {
+        let (home, engine) = (tempfile::tempdir().unwrap(), Engine::default());
+        let (cache, (began, has_begun)) = (cache(home.path()), mpsc::channel());
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                cache.get_or_compile(&engine, CODE, move || {
+                    began.send(()).unwrap();
+                    thread::sleep(2 * LOCK_PATIENCE);
+                    Ok(b"first".to_vec())
+                })
+            });
+            has_begun.recv().unwrap();
+            assert_eq!(cache.get_or_compile(&engine, CODE, || Ok(b"second".to_vec())).unwrap(), b"first");
+        });
+    }
+
+    #[test]
+    fn a_paused_one_is_not() {
+        let (home, engine) = (tempfile::tempdir().unwrap(), Engine::default());
+        let cache = cache(home.path());
+        let held = File::create(cache.dir.join(name_of(&engine, CODE).to_hex().as_str())).unwrap();
+        held.lock().unwrap();
+        assert_eq!(cache.get_or_compile(&engine, CODE, || Ok(b"second".to_vec())).unwrap(), b"second");
+    }
 }
