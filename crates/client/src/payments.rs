@@ -226,6 +226,11 @@ impl Bank {
         self.0.call(self.1, "join", &(hub,)).await
     }
 
+    /// Sends through `hub` from now on, and answers all of a scheme's `hubs`.
+    pub async fn join_scheme(&self, hub: &str, hubs: &[String]) -> Result<(), Error> {
+        self.0.call(self.1, "join_scheme", &(hub, hubs)).await
+    }
+
     pub async fn set_aliases(&self, aliases: &[Alias]) -> Result<(), Error> {
         self.0.call(self.1, "set_aliases", &(aliases,)).await
     }
@@ -320,6 +325,11 @@ impl Hub {
 
     pub async fn expel(&self, ledger: &str) -> Result<(), Error> {
         self.0.call(self.1, "expel", &(ledger,)).await
+    }
+
+    /// Makes one scheme of the hubs at these addresses, each of which must be told the same.
+    pub async fn link(&self, hubs: &[String]) -> Result<(), Error> {
+        self.0.call(self.1, "link", &(hubs,)).await
     }
 
     pub async fn close_window(&self, number: u64) -> Result<Window, Error> {

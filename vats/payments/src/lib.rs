@@ -11,8 +11,8 @@ mod messages;
 pub mod screen;
 
 pub use bank::{
-    Alias, Bank, BankCalls, BankReader, BankReaderCalls, Line, Notice, NoticePage, Order, Payee, Payment,
-    Period, Queueing, Request, RequestStatus, Return, Reveal, Statement,
+    Alias, Bank, BankCalls, BankReader, BankReaderCalls, Hubs, Line, Notice, NoticePage, Order, Payee,
+    Payment, Period, Queueing, Request, RequestStatus, Return, Reveal, Statement,
 };
 pub use hub::{Hub, HubCalls, HubReader, HubReaderCalls, Netted, Position, Window};
 pub use messages::{Checked, Likeness, Outcome, RequestState, Side};

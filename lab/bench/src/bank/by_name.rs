@@ -87,7 +87,7 @@ impl Scheme {
             }
             match &addresses[..] {
                 [only] => bank.call::<()>("join", (only,)).await?,
-                all => bank.call::<()>("join", (&all[place % hub_count], all)).await?,
+                all => bank.call::<()>("join_scheme", (&all[place % hub_count], all)).await?,
             }
             ledgers.push(ledger);
             banks.push(bank);

@@ -4,6 +4,7 @@ mod aliases;
 mod backlog;
 mod errand;
 mod history;
+mod hubs;
 mod intake;
 mod limits;
 mod log;
@@ -28,6 +29,7 @@ pub use aliases::{Alias, Reveal};
 use errand::{Errand, Reviver};
 use history::History;
 pub use history::{Line, Period, Statement};
+pub use hubs::Hubs;
 use notices::Notices;
 pub use notices::{Notice, NoticePage};
 use orders::{Kept, OrderKey};
@@ -166,6 +168,9 @@ pub struct Bank {
     /// It is kept for ever. The escrow that paid each payroll's row, from version 0.8 on.
     #[map(name = "row_escrows")]
     row_escrows: Map<OrderKey, String>,
+    /// Those of its scheme that it does not send through.
+    #[map(name = "other_hubs")]
+    other_hubs: Map<String, ()>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -199,6 +204,8 @@ pub(crate) enum Note {
     Load(u64, Vec<aliases::Row>),
     /// A request, and the split-off account that it is for.
     PassedOn(String, u64),
+    /// The hub that it sends through, and all that it answers.
+    JoinScheme(String, Vec<String>),
 }
 
 impl Companion for Bank {
@@ -216,7 +223,8 @@ impl Companion for Bank {
 
     fn take_note(&mut self, this: Ref<Self>, note: Note) {
         match note {
-            Note::Join(hub) => self.hub = Some(hub),
+            Note::Join(hub) => self.set_hubs(hub, &[]),
+            Note::JoinScheme(hub, hubs) => self.set_hubs(hub, &hubs),
             Note::Aliases(changes) => {
                 changes.iter().for_each(|(alias, holder)| self.set_alias(alias, holder.as_ref()))
             }
@@ -317,6 +325,7 @@ impl Vat for Bank {
             voided,
             sent,
             ended,
+            other_hubs: Map::new(),
             arriving: Map::new(),
             sendings: Map::new(),
             addresses: Map::new(),
@@ -398,6 +407,20 @@ impl Bank {
     pub async fn join(this: Ref<Self>, hub: String) -> Result<()> {
         check_address(&hub)?;
         companion::note(this, &Note::Join(hub)).await
+    }
+
+    /// As `join`, once that hub can pay for this bank. It also answers the scheme's other `hubs`.
+    pub async fn join_scheme(this: Ref<Self>, hub: String, hubs: Vec<String>) -> Result<()> {
+        hubs::join(this, &hub, &hubs).await
+    }
+
+    pub async fn hubs(this: Ref<Self>) -> Result<Hubs> {
+        be_informed(this).await.map(|()| this.read(Self::show_hubs))
+    }
+
+    /// Has a hub connect the ledger, with the mandate that is shared with its escrow. With `anew` it does so again, as for a renewed mandate.
+    pub async fn enlist(this: Ref<Self>, hub: String, anew: Option<bool>) -> Result<()> {
+        hubs::enlist(this, &hub, anew == Some(true)).await
     }
 
     /// Sets all or none. An alias that leads to another account moves only if its row names that.
@@ -668,7 +691,7 @@ pub struct Counter {
 async fn called_by_hub(counter: Ref<Counter>) -> Result<Ref<Bank>> {
     let (bank, caller) = (counter.read(|counter| counter.bank), caller());
     be_informed(bank).await?;
-    match caller.is_some() && bank.read(|bank| bank.hub == caller) {
+    match caller.is_some_and(|it| bank.read(|bank| bank.answers(&it))) {
         true => Ok(bank),
         false => Err(refusal("not_allowed", "that bank has not joined this hub")),
     }

@@ -2,10 +2,15 @@
 //!
 //! Banks call it by its grant, so nothing has to be passed again after a restore. A bank can debit only its own ledger.
 
+mod moves;
 mod requests;
+mod scheme;
 mod transfers;
 mod windows;
 
+pub(crate) use moves::CONNECTING;
+pub(crate) use scheme::MOST_HUBS;
+use scheme::Peer;
 use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
 use windows::{Closed, Decided, Windows};
 pub use windows::{Netted, Position, Window};
@@ -19,7 +24,7 @@ use crate::{
     ms_since, refusal,
 };
 
-vat!(Hub, HubReader, Switch, Windows);
+vat!(Hub, HubReader, Peer, Switch, Windows);
 
 pub(crate) const GRANT: &str = "hub";
 /// It is a part of a request's settlement ID.
@@ -43,6 +48,14 @@ pub struct Hub {
     former: Map<String, String>,
     #[map(name = "home_tellers")]
     home_tellers: Map<String, Ref>,
+    /// The scheme's other hubs.
+    #[map(name = "peers")]
+    peers: Map<String, ()>,
+    /// How many windows the scheme had closed before this hub's first. `None` until it has [entered](scheme).
+    #[serde(default, rename = "offset")]
+    offset: Option<u64>,
+    #[serde(default, rename = "admits_members")]
+    admits_members: bool,
     /// After a trap, the next round waits until then.
     #[serde(default, rename = "pause")]
     pause: Option<Moment>,
@@ -56,6 +69,13 @@ pub(crate) enum Note {
     Closed(Closed),
     /// With the last try before its cut.
     ClosedAfter(Closed, Option<u64>),
+    /// All the scheme's hubs.
+    Link(Vec<String>),
+    /// It changes nothing. Once the directory has it, that has the earlier ones.
+    Greeted,
+    /// With its offset. Only the first counts.
+    Entered(u64),
+    AdmitMembers(bool),
 }
 
 impl Companion for Hub {
@@ -87,6 +107,10 @@ impl Companion for Hub {
             Note::Revoke(reader) => self.revoked.insert(&reader, &()),
             Note::Closed(closed) => self.windows.update(|windows| windows.recover(&closed, None)),
             Note::ClosedAfter(closed, last) => self.windows.update(|windows| windows.recover(&closed, last)),
+            Note::Link(hubs) => self.set_peers(&hubs),
+            Note::Greeted => {}
+            Note::Entered(offset) => _ = self.offset.get_or_insert(offset),
+            Note::AdmitMembers(admits) => self.admits_members = admits,
         }
     }
 
@@ -120,15 +144,20 @@ impl Vat for Hub {
             revoked,
             former,
             home_tellers: Map::new(),
+            peers: Map::new(),
+            offset: None,
+            admits_members: false,
             pause: None,
         });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
+        Ref::new(Peer { hub: this }).grant_as(scheme::GRANT);
         Ref::revives(Ref::new(Switch { hub: this }));
         this.wake_at_group_end();
         Ok(this)
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        Ref::new(Peer { hub: this }).grant_as(scheme::GRANT);
         Ref::revives(Ref::new(Switch { hub: this }));
         this.wake_at_group_end();
         args.finish()
@@ -160,8 +189,7 @@ impl Hub {
 
     /// Lets the bank at this address pay from the ledger that the escrow has connected under this name.
     pub async fn admit(this: Ref<Self>, ledger: String, bank: String) -> Result<()> {
-        check_text("a member's name", &ledger, MAX_NAME_BYTES)?;
-        ensure!(!ledger.contains(['@', '~']), "a member's name cannot have @ or ~");
+        check_member_name(&ledger)?;
         check_address(&bank)?;
         companion::note(this, &Note::Member(ledger, Some(bank))).await
     }
@@ -169,6 +197,25 @@ impl Hub {
     pub async fn expel(this: Ref<Self>, ledger: String) -> Result<()> {
         check_text("a member's name", &ledger, MAX_NAME_BYTES)?;
         companion::note(this, &Note::Member(ledger, None)).await
+    }
+
+    /// Says whether any member's vat `bank` that enlists is admitted, under that member's name. Those that have been stay.
+    pub async fn admit_members(this: Ref<Self>, admits: bool) -> Result<()> {
+        companion::note(this, &Note::AdmitMembers(admits)).await
+    }
+
+    pub async fn admits_members(this: Ref<Self>) -> Result<bool> {
+        be_informed(this).await.map(|()| this.read(|hub| hub.admits_members))
+    }
+
+    /// Makes one scheme of the hubs at these addresses, each of which must be told the same.
+    pub async fn link(this: Ref<Self>, hubs: Vec<String>) -> Result<()> {
+        scheme::link(this, &hubs).await
+    }
+
+    /// The addresses of its scheme's hubs, in order.
+    pub async fn hubs(this: Ref<Self>) -> Result<Vec<String>> {
+        be_informed(this).await.map(|()| this.read(Self::all_hubs))
     }
 
     /// Each ledger's name, and its bank's address.
@@ -182,24 +229,24 @@ impl Hub {
             .read(|hub| Page::of(hub.banks.iter_after(after.as_ref()).map(|it| (it.0.clone(), it)), limit)))
     }
 
-    /// Closes the open window, which has this number. A repeat gives the same answer.
+    /// Closes the open window, which has this number, at every hub of the scheme. A repeat gives the same answer.
     pub async fn close_window(this: Ref<Self>, number: u64) -> Result<Window> {
-        windows::close(this, number).await
+        scheme::close(this, number).await
     }
 
     /// With no number, the open one.
     pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
-        current(this).await?.read(|windows| windows.show(number, None))
+        scheme::window(this, number, None).await
     }
 
-    /// `None` unless this escrow has committed the ID. The `payer` is needed if several have paid under it.
+    /// `None` unless one of the scheme's escrows has committed the ID. The `payer` is needed if several have paid under it.
     pub async fn window_of(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<u64>> {
-        current(this).await?.read(|windows| windows.find(&id, payer.as_ref()))
+        scheme::window_of(this, &id, payer.as_ref()).await
     }
 
     /// Forgets which payments were in the windows up to this one. Repeat it until it returns true.
-    pub fn prune(&self, through: u64) -> Result<bool> {
-        self.windows.update(|windows| windows.prune(through))
+    pub async fn prune(this: Ref<Self>, through: u64) -> Result<bool> {
+        scheme::prune(this, through).await
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<HubReader> {
@@ -275,6 +322,12 @@ impl HubReader {
 #[object]
 pub struct Switch {
     hub: Ref<Hub>,
+}
+
+fn check_member_name(name: &str) -> Result<()> {
+    check_text("a member's name", name, MAX_NAME_BYTES)?;
+    ensure!(!name.contains(['@', '~']), "a member's name cannot have @ or ~");
+    Ok(())
 }
 
 fn not_admitted(address: &str) -> Error {
@@ -408,10 +461,22 @@ impl Switch {
         .await
     }
 
+    /// Has the escrow connect the calling bank's ledger, and with `anew` even if it has before.
+    pub async fn enlist(this: Ref<Self>, ledger: String, anew: bool) -> Result<()> {
+        let (hub, bank) = called(this).await?;
+        moves::enlist(hub, &bank, &ledger, anew).await
+    }
+
+    /// The calling bank is about to send through this hub.
+    pub async fn arrive(this: Ref<Self>, hubs: Vec<String>, from: Option<String>) -> Result<()> {
+        let (hub, bank) = called(this).await?;
+        from.iter().try_for_each(|it| check_address(it))?;
+        moves::receive(hub, &bank, &hubs, from.as_deref()).await
+    }
+
     /// It shows only the caller's position.
     pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
-        for_member(this, async |hub, own| current(hub).await?.read(|windows| windows.show(number, Some(own))))
-            .await
+        for_member(this, async |hub, own| scheme::window(hub, number, Some(own)).await).await
     }
 
     pub async fn window_payments(
@@ -420,9 +485,6 @@ impl Switch {
         after: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Page<Netted, u64>> {
-        for_member(this, async |hub, own| {
-            current(hub).await?.read(|windows| windows.payments(number, own, after, limit))
-        })
-        .await
+        for_member(this, async |hub, own| scheme::payments(hub, number, own, after, limit).await).await
     }
 }

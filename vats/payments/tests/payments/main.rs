@@ -2,6 +2,7 @@ mod accounts;
 mod aliases;
 mod answers;
 mod history;
+mod hubs;
 mod left_by_0_6;
 mod left_by_0_7;
 mod losses;

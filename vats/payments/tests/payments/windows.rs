@@ -4,7 +4,7 @@ use crate::*;
 
 impl Scheme<'_> {
     /// Checks that a closed window sums to zero, and that each bank and the hub agree on it. Returns its payments.
-    fn audit(&self, window: &Window) -> BTreeMap<String, i128> {
+    pub(crate) fn audit(&self, window: &Window) -> BTreeMap<String, i128> {
         assert_eq!(window.positions.iter().map(|it| it.net).sum::<i128>(), 0);
         let mut sums = BTreeMap::new();
         for (bank, name) in self.banks.iter().zip(NAMES) {

@@ -411,6 +411,12 @@ impl Escrow {
         this.update(|escrow| escrow.full_teller(this, &member))
     }
 
+    /// For a hub: connects the ledger at an address, with the mandate that it has for this escrow, unless that name has been
+    /// disconnected. With `anew`, even if it is connected.
+    pub async fn enlist(this: Ref<Self>, ledger: String, address: String, anew: bool) -> Result<()> {
+        payees::enlist(this, &ledger, &address, anew).await
+    }
+
     /// A teller with which a leg can only pay into a member's ledger.
     pub async fn payee(this: Ref<Self>, member: String) -> Result<Ref<Teller>> {
         payees::payee(this, &member, None).await

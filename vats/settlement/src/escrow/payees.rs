@@ -55,7 +55,25 @@ impl Payees {
 
 /// Asks the member's ledger for this escrow's mandate, and connects that under the member's name.
 pub(super) async fn connect(this: Ref<Escrow>, name: &str, asker: Asker) -> Result<()> {
-    let claim = this.read(|_| address_of(name).map(|it| granted::<Door>(&it, wire::GRANT).claim()))?;
+    connect_at(this, name, &this.read(|_| address_of(name))?, asker).await
+}
+
+pub(super) async fn enlist(this: Ref<Escrow>, name: &str, address: &str, anew: bool) -> Result<()> {
+    check_name(name, "a ledger's")?;
+    party::check_address(address)?;
+    if !this.read(|escrow| escrow.check_has_log().and_then(|()| escrow.is_connected_at(name, address)))?
+        || anew
+    {
+        connect_at(this, name, address, Asker::Member).await?;
+    }
+    if this.read(|escrow| escrow.links.get(name).awaits_directory()) {
+        connections::open_links(this, &[name.to_owned()]).await?;
+    }
+    Ok(())
+}
+
+async fn connect_at(this: Ref<Escrow>, name: &str, address: &str, asker: Asker) -> Result<()> {
+    let claim = this.read(|_| granted::<Door>(address, wire::GRANT).claim());
     _ = timeout(3 * PATIENCE, claim).await;
     let unavailable =
         |why: &str| Cause::LedgerUnavailable.refusal(format!("`{name}` cannot be connected: {why}"));
@@ -129,13 +147,19 @@ impl Escrow {
         if desk.is_some() && !self.payees.are_allowed {
             return refuse("this escrow's operator has not called `pay_by_name`".into());
         }
-        let address = address_of(name)?;
-        let member = name.split('/').next().unwrap_or(name);
+        self.is_connected_at(name, &address_of(name)?)
+    }
+
+    pub(super) fn is_disconnected(&self, name: &str) -> bool {
         // Version 0.6 left only the link.
-        let is_barred = |it: &&str| {
-            self.connections.is_barred(it) || self.links.contains(it) && !self.connections.contains(it)
-        };
-        if let Some(barred) = [member, name].into_iter().find(is_barred) {
+        self.connections.is_barred(name) || self.links.contains(name) && !self.connections.contains(name)
+    }
+
+    /// Fails if it may not be.
+    fn is_connected_at(&self, name: &str, address: &str) -> Result<bool> {
+        let refuse = |why: String| Err(Cause::NotAllowed.refusal(why));
+        let member = name.split('/').next().unwrap_or(name);
+        if let Some(barred) = [member, name].into_iter().find(|it| self.is_disconnected(it)) {
             return refuse(format!("`{barred}` has been disconnected"));
         }
         match self.links.find(name) {

@@ -63,7 +63,7 @@ pub(super) struct Grant {
     may_return: bool,
     /// How often it has been revoked. A connection that showed an earlier reference stays out after a renewal.
     #[serde(default, skip_serializing_if = "is_default")]
-    generation: u32,
+    pub generation: u32,
 }
 
 /// A mandate, as the ledger's log has it.
@@ -178,6 +178,9 @@ pub(super) struct Mandates {
     /// Whether each member's mandate follows that, or was set by hand. Version 0.6 did not say.
     #[map(name = "accepted")]
     pub accepted: Map<String, bool>,
+    /// The mandate that each escrow may fetch in place of its member's, and its generation.
+    #[map(name = "shared")]
+    pub shared: Map<String, (String, u32)>,
 }
 
 impl Mandates {

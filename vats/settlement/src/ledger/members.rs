@@ -3,6 +3,8 @@
 //! The mandate `member:north` is for that member's vat `escrow`, and `member:north/spare` for its vat `spare`. The link proves
 //! who asks. A ledger that accepts members makes one for any member's `escrow` that has none, and it may debit nothing.
 //! Each is stored under its member's ID, so it neither passes to a later member of that name nor is lost with the name.
+//!
+//! A mandate that is *shared* with an escrow comes before its member's. So a scheme's hubs have one limit between them.
 
 use vatkeep_sdk::{member, prelude::*};
 
@@ -10,6 +12,7 @@ use super::{Act, Ledger, Mandate, Terms};
 use crate::{Accounts, Cause, check_name, ledger::Mandates, party::Role};
 
 const PREFIX: &str = "member:";
+const MOST_SHARERS: usize = 100;
 const CHANGED_AT_ONCE: usize = 200;
 
 /// On what terms a member with no mandate may pay in.
@@ -133,9 +136,30 @@ impl Ledger {
         in_force.into_iter().try_for_each(|name| self.give_mandate(this, name, nothing()).map(drop))
     }
 
+    pub(super) fn share(&mut self, name: &str, escrows: &[String]) -> Result<()> {
+        self.check_has_log()?;
+        ensure!(escrows.len() <= MOST_SHARERS, "give at most {MOST_SHARERS} escrows in one call");
+        let name = self.mandates.stored_name(name)?;
+        let mandate = (name.clone(), self.mandates.grant(&name)?.generation);
+        self.mandates.terms_in_force(&name, None)?;
+        for escrow in escrows {
+            crate::party::check_address(escrow)?;
+            if self.mandates.shared.get(escrow).as_ref() != Some(&mandate) {
+                self.mandates.shared.insert(escrow, &mandate);
+                self.log(&Act::Share(escrow.clone(), mandate.clone()));
+            }
+        }
+        Ok(())
+    }
+
     /// The mandate of the vat at this address.
     pub(super) fn mandate_for(&mut self, this: Ref<Self>, address: &str) -> Result<Ref<Mandate>> {
         self.check_has_log().map_err(|error| Cause::LedgerUnavailable.refusal(error.message()))?;
+        if let Some((name, generation)) = self.mandates.shared.get(address)
+            && let Ok(terms) = self.mandates.terms_in_force(&name, Some(generation))
+        {
+            return self.give_mandate(this, name, terms);
+        }
         let (id, vat) = address.split_once('/').ok_or("that is no address")?;
         let name = mandate_name(id, vat)?;
         let is_new = !self.mandates.grants.contains(&name);

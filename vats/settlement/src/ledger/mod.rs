@@ -391,6 +391,13 @@ impl Ledger {
         recorded(this).await.map(|()| mandate)
     }
 
+    /// Lets the escrows at these addresses fetch a mandate for themselves, until it is revoked. They share its limit.
+    pub async fn share_mandate(this: Ref<Self>, name: String, escrows: Vec<String>) -> Result<()> {
+        party::await_log(this).await;
+        this.update(|ledger| ledger.share(&name, &escrows))?;
+        recorded(this).await
+    }
+
     /// Gives each member that has no mandate, when it asks, one that may only credit. Those that it has given change with it,
     /// and with no limit they allow nothing.
     pub async fn accept_members(

@@ -130,7 +130,7 @@ fn several_hubs(site: &Site) -> Option<Vec<String>> {
 async fn join(site: &Site, bank: (usize, Ref), hub: usize) -> Result<()> {
     let hub = address(site, hub, HUB);
     match several_hubs(site) {
-        Some(hubs) => insist(site, bank, "join", &(hub, hubs)).await,
+        Some(hubs) => insist(site, bank, "join_scheme", &(hub, hubs)).await,
         None => insist(site, bank, "join", &(hub,)).await,
     }
 }

@@ -24,7 +24,7 @@ use crate::{
 /// A cut must fit in one note.
 const MOST_PENDING: usize = 100_000;
 /// It sorts after every outcome's number, and any client can hold it.
-const CARRIED: u64 = 1 << 52;
+pub(super) const CARRIED: u64 = 1 << 52;
 const DIGEST_BYTES: usize = 8;
 /// Nothing is read for this long at a time, while the directory has yet to answer.
 const RECORDING: Duration = Duration::from_millis(500);
@@ -230,6 +230,10 @@ impl Windows {
         }
         counts.iter().for_each(|(window, more)| self.counts.insert(window, &(self.count_of(*window) + more)));
         sums.into_iter().for_each(|(key, amount)| self.add(&key, amount));
+    }
+
+    pub(super) fn last_closed(&self) -> u64 {
+        self.recorded
     }
 
     fn count_of(&self, window: u64) -> u64 {

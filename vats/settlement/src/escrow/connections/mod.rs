@@ -29,6 +29,8 @@ pub(super) enum Asker {
     Payee,
     /// For a ledger that a version before 0.6 connected, unless that has been changed meanwhile.
     Upgrade,
+    /// A hub has a member's ledger connected, or connected again.
+    Member,
 }
 
 #[record(compact)]
@@ -211,6 +213,7 @@ impl Escrow {
         let is_overtaken = match asker {
             Asker::Operator => false,
             Asker::Payee => is_awaited || self.can_pay(name, None) != Ok(false),
+            Asker::Member => is_awaited || self.is_disconnected(name),
             Asker::Upgrade => {
                 is_awaited || self.connections.find(name).is_none_or(|it| it.mandate != mandate)
             }

@@ -69,6 +69,8 @@ pub(crate) enum Act {
     Floor(Time),
     /// None is known from the one time to the other.
     Unsure(Time, Time),
+    /// An escrow's address, and the name and generation of the mandate that it may fetch.
+    Share(String, (String, u32)),
 }
 
 impl From<Note> for Act {
@@ -112,6 +114,7 @@ impl Ledger {
                 self.accept(terms.map(|(limit, credit)| crate::Acceptance { limit, credit }).as_ref())
             }
             Act::Accepted(name, is_accepted) => self.mandates.accepted.insert(&name, &is_accepted),
+            Act::Share(escrow, mandate) => self.mandates.shared.insert(&escrow, &mandate),
             Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
             Act::Control(account, control) => {

@@ -1,0 +1,56 @@
+//! A bank sends through one hub, which keeps its batches full, and answers every hub of its scheme.
+
+use vatkeep_sdk::{granted, prelude::*};
+
+use super::{Bank, Note, RELAYED, THE_HUB, THE_LEDGER};
+use crate::{
+    PATIENCE, answer, answer_if_served, check_address,
+    companion::{be_informed, note},
+    hub::{self, CONNECTING, MOST_HUBS, Switch, SwitchCalls},
+};
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct Hubs {
+    /// The one that it sends through.
+    pub hub: Option<String>,
+    /// All that it answers, in order.
+    pub hubs: Vec<String>,
+}
+
+impl Bank {
+    pub(super) fn set_hubs(&mut self, hub: String, others: &[String]) {
+        Vec::from_iter(self.other_hubs.iter()).iter().for_each(|(it, ())| _ = self.other_hubs.remove(it));
+        others.iter().filter(|it| **it != hub).for_each(|it| self.other_hubs.insert(it, &()));
+        self.hub = Some(hub);
+    }
+
+    pub(super) fn answers(&self, hub: &String) -> bool {
+        self.hub.as_ref() == Some(hub) || self.other_hubs.contains(hub)
+    }
+
+    pub(super) fn show_hubs(&self) -> Hubs {
+        let mut hubs = Vec::from_iter(self.other_hubs.iter().map(|it| it.0).chain(self.hub.clone()));
+        hubs.sort_unstable();
+        Hubs { hub: self.hub.clone(), hubs }
+    }
+}
+
+pub(super) async fn join(bank: Ref<Bank>, hub: &str, hubs: &[String]) -> Result<()> {
+    check_address(hub)?;
+    ensure!(hubs.len() <= MOST_HUBS, "a scheme has at most {MOST_HUBS} hubs");
+    hubs.iter().try_for_each(|it| check_address(it))?;
+    be_informed(bank).await?;
+    let from = bank.read(|bank| bank.hub.clone());
+    let arrival = granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).arrive(hubs.to_vec(), from);
+    answer_if_served(THE_HUB, RELAYED, arrival).await?;
+    note(bank, &Note::JoinScheme(hub.to_owned(), hubs.to_vec())).await
+}
+
+pub(super) async fn enlist(bank: Ref<Bank>, hub: &str, anew: bool) -> Result<()> {
+    check_address(hub)?;
+    let ledger = bank.read(|bank| bank.place.party).call::<String>("address", ());
+    let ledger = answer(THE_LEDGER, PATIENCE, ledger).await?;
+    let enlisted = granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).enlist(ledger, anew);
+    answer(THE_HUB, CONNECTING + PATIENCE, enlisted).await
+}

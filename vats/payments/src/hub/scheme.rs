@@ -1,0 +1,338 @@
+//! Several hubs as one scheme. Each pays for its own banks and counts its own windows, so no payment waits for another hub.
+//!
+//! A settlement is counted, with all its legs, only by the escrow that first paid it. So the scheme's window is the sum of one
+//! window of each hub, its *part*. No hub leads or stores a sum: whichever is asked asks them all, and each part is
+//! repeatable by itself.
+//!
+//! A hub that comes later has no part in the windows that were closed without it. It *enters* once every other lists it, and
+//! takes the last window that any has closed as the *offset* of its own numbers. A hub gives a sum only if it has listed no
+//! new hub since its own part closed, so no sum that was given can lack a part.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatkeep_sdk::{Data, address, caller, granted, prelude::*};
+
+use super::{
+    Hub, Netted, Note, Position, Window, current,
+    windows::{self, CARRIED, Windows},
+};
+use crate::{
+    PATIENCE, Page, answer, check_address,
+    companion::{self, be_informed},
+    for_now,
+    messages::Side,
+    refusal,
+};
+
+pub(super) const GRANT: &str = "peer";
+pub(crate) const MOST_HUBS: usize = 64;
+/// A cursor has a part's place above these bits, and so stays below 2^53. The highest of them stands for [`CARRIED`].
+const ROW_BITS: u32 = 46;
+const CARRIED_BIT: u64 = 1 << (ROW_BITS - 1);
+
+/// What a hub says of itself.
+#[record]
+#[derive(Clone)]
+pub struct Standing {
+    address: String,
+    /// Those of its scheme, in order.
+    hubs: Vec<String>,
+    /// `None` until it has entered.
+    offset: Option<u64>,
+    /// How many windows of its own it has closed.
+    closed: u64,
+}
+
+impl Standing {
+    fn last_closed(&self) -> u64 {
+        self.offset.unwrap_or(0) + self.closed
+    }
+
+    fn is_numbered(&self) -> bool {
+        self.offset.is_some() || self.closed > 0
+    }
+
+    /// Its own number for a window of the scheme, if it has a part in that.
+    fn part_of(&self, number: u64) -> Option<u64> {
+        number.checked_sub(self.offset?).filter(|it| *it > 0)
+    }
+}
+
+impl Hub {
+    pub(super) fn peers(&self) -> Vec<String> {
+        self.peers.iter().map(|(address, ())| address).collect()
+    }
+
+    pub(super) fn all_hubs(&self) -> Vec<String> {
+        Vec::from_iter(BTreeSet::from_iter(self.peers().into_iter().chain([address()])))
+    }
+
+    pub(super) fn set_peers(&mut self, hubs: &[String]) {
+        self.peers().iter().for_each(|it| _ = self.peers.remove(it));
+        hubs.iter().filter(|it| **it != address()).for_each(|it| self.peers.insert(it, &()));
+    }
+
+    fn standing(&self) -> Standing {
+        let closed = self.windows.read(Windows::last_closed);
+        Standing { address: address(), hubs: self.all_hubs(), offset: self.offset, closed }
+    }
+}
+
+pub(super) fn peer(address: &str) -> Ref<Peer> {
+    granted(address, GRANT)
+}
+
+/// Asks them all at once. Each must answer.
+async fn ask<'a, T: Data>(questions: impl Iterator<Item = (&'a String, Promise<T>)>) -> Result<Vec<T>> {
+    let (questions, until) = (Vec::from_iter(questions), Moment::now() + PATIENCE);
+    let mut answers = Vec::new();
+    for (hub, question) in questions {
+        let left = Duration::from_millis(until.0.saturating_sub(Moment::now().0));
+        answers.push(answer(&format!("the hub {hub}"), left, question).await?);
+    }
+    Ok(answers)
+}
+
+async fn standings(hubs: &[String]) -> Result<Vec<Standing>> {
+    ask(hubs.iter().map(|it| (it, peer(it).with_expiry(PATIENCE).standing()))).await
+}
+
+fn numbered_apart(one: &Standing, other: &Standing) -> Error {
+    let (one, other) = (&one.address, &other.address);
+    refusal("not_allowed", format!("{one} and {other} have each begun windows of their own; add a new hub"))
+}
+
+pub(super) async fn link(hub: Ref<Hub>, given: &[String]) -> Result<()> {
+    given.iter().try_for_each(|it| check_address(it))?;
+    let hubs = Vec::from_iter(BTreeSet::from_iter(given.iter().cloned().chain([address()])));
+    ensure!(hubs.len() <= MOST_HUBS, "a scheme has at most {MOST_HUBS} hubs");
+    be_informed(hub).await?;
+    let before = hub.read(Hub::all_hubs);
+    if hubs != before {
+        let dropped = Vec::from_iter(before.iter().filter(|it| !hubs.contains(it)).cloned());
+        if let Some(it) = standings(&dropped).await?.iter().find(|it| it.hubs.contains(&address())) {
+            let why = format!("{} cannot leave the scheme, since each window has a part there", it.address);
+            return Err(refusal("not_allowed", why));
+        }
+        let mut numbered = standings(&hubs).await?;
+        numbered.retain(Standing::is_numbered);
+        for one in &numbered {
+            if let Some(other) = numbered.iter().find(|it| !one.hubs.contains(&it.address)) {
+                return Err(numbered_apart(one, other));
+            }
+        }
+        check_hubs(hub, &before)?;
+    }
+    companion::note(hub, &Note::Link(hubs)).await
+}
+
+fn check_hubs(hub: Ref<Hub>, hubs: &[String]) -> Result<()> {
+    let why = || format!("{} lists other hubs; give each the same in `link`", address());
+    (hub.read(Hub::all_hubs) == hubs).then_some(()).ok_or_else(|| for_now("unavailable", why()))
+}
+
+async fn enter(hub: Ref<Hub>, hubs: &[String]) -> Result<Standing> {
+    if hub.read(|hub| hub.offset.is_none()) {
+        let all =
+            ask(hubs.iter().map(|it| (it, peer(it).with_expiry(PATIENCE).greet(hubs.to_vec())))).await?;
+        let own = hub.read(Hub::standing);
+        let other = all.iter().find(|it| it.closed > 0 && it.address != own.address);
+        let offset = match (own.offset, own.closed, other) {
+            (Some(offset), ..) => offset,
+            (None, 0, _) => all.iter().map(Standing::last_closed).max().unwrap_or(0),
+            (None, _, None) => 0,
+            (None, _, Some(other)) => return Err(numbered_apart(&own, other)),
+        };
+        companion::note(hub, &Note::Entered(offset)).await?;
+    }
+    let own = hub.read(Hub::standing);
+    own.offset
+        .map(|_| own)
+        .ok_or_else(|| for_now("unavailable", "the hub has yet to hear from its directory"))
+}
+
+/// Every hub, once all have entered.
+struct Scheme(Vec<Standing>);
+
+impl Scheme {
+    /// `None` for a hub that is alone.
+    async fn of(hub: Ref<Hub>) -> Result<Option<Self>> {
+        be_informed(hub).await?;
+        let hubs = hub.read(Hub::all_hubs);
+        if hubs.len() == 1 {
+            return Ok(None);
+        }
+        let entered = hubs.iter().map(|it| (it, peer(it).with_expiry(PATIENCE).enter(&hubs)));
+        Ok(Some(Self(ask(entered).await?)))
+    }
+
+    /// The first that some hub has yet to close.
+    fn open(&self) -> u64 {
+        self.0.iter().map(Standing::last_closed).min().unwrap_or(0) + 1
+    }
+
+    /// Each hub that has a part in a window, with its own number for that. Those of a closed window never change.
+    fn parts(&self, number: u64) -> Result<Vec<(&String, u64)>> {
+        let open = self.open();
+        ensure!((1..=open).contains(&number), "there is no window {number}; the open one is {open}");
+        Ok(self.0.iter().filter_map(|it| Some((&it.address, it.part_of(number)?))).collect())
+    }
+
+    async fn add_up(
+        &self,
+        hub: Ref<Hub>,
+        number: u64,
+        part: impl Fn(&str, u64) -> Promise<Window>,
+    ) -> Result<Window> {
+        let parts = ask(self.parts(number)?.into_iter().map(|(it, own)| (it, part(it, own)))).await?;
+        check_hubs(hub, &self.0[0].hubs)?;
+        let closed = parts.iter().try_fold(Time(0), |latest, it| Some(it.closed?.max(latest)));
+        let mut sums = BTreeMap::<_, i128>::new();
+        for Position { ledger, currency, net } in parts.into_iter().flat_map(|it| it.positions) {
+            *sums.entry((ledger, closed.and(currency))).or_default() += net;
+        }
+        let positions = sums.into_iter().map(|((ledger, currency), net)| Position { ledger, currency, net });
+        Ok(Window { number, closed, positions: positions.collect() })
+    }
+}
+
+/// Passes on what a hub that was alone has found, if it still is.
+fn if_alone<T>(hub: Ref<Hub>, answer: Result<T>) -> Result<T> {
+    check_hubs(hub, &[address()]).and(answer)
+}
+
+pub(super) async fn close(hub: Ref<Hub>, number: u64) -> Result<Window> {
+    match Scheme::of(hub).await? {
+        Some(scheme) => scheme.add_up(hub, number, |it, own| peer(it).with_expiry(PATIENCE).close(own)).await,
+        None => if_alone(hub, windows::close(hub, number).await),
+    }
+}
+
+/// With `only`, just that ledger's position.
+pub(super) async fn window(hub: Ref<Hub>, number: Option<u64>, only: Option<&str>) -> Result<Window> {
+    let Some(scheme) = Scheme::of(hub).await? else {
+        return if_alone(hub, current(hub).await?.read(|windows| windows.show(number, only)));
+    };
+    let part = |it: &str, own| peer(it).with_expiry(PATIENCE).window(own, only.map(str::to_owned));
+    scheme.add_up(hub, number.unwrap_or(scheme.open()), part).await
+}
+
+pub(super) async fn window_of(hub: Ref<Hub>, id: &str, payer: Option<&Side>) -> Result<Option<u64>> {
+    let Some(Scheme(all)) = Scheme::of(hub).await? else {
+        return current(hub).await?.read(|windows| windows.find(id, payer));
+    };
+    let find = |it: &str| peer(it).with_expiry(PATIENCE).window_of(id, payer.cloned());
+    let found = ask(all.iter().map(|it| (&it.address, find(&it.address)))).await?;
+    let mut found = all.iter().zip(found).filter_map(|(it, own)| Some(it.offset? + own?));
+    let first = found.next();
+    ensure!(found.next().is_none(), "several have paid under that ID; give the `payer`");
+    Ok(first)
+}
+
+/// Lists one part after another.
+pub(super) async fn payments(
+    hub: Ref<Hub>,
+    number: u64,
+    ledger: &str,
+    after: Option<u64>,
+    limit: Option<usize>,
+) -> Result<Page<Netted, u64>> {
+    let Some(scheme) = Scheme::of(hub).await? else {
+        return current(hub).await?.read(|windows| windows.payments(number, ledger, after, limit));
+    };
+    let (parts, after) = (scheme.parts(number)?, after.unwrap_or(0));
+    let (first, row) = ((after >> ROW_BITS) as usize, after % (1 << ROW_BITS));
+    ensure!(first < parts.len(), "this cursor is not the `next` of a page");
+    let mut after = (row > 0).then_some(if row < CARRIED_BIT { row } else { row - CARRIED_BIT + CARRIED });
+    let (mut rows, limit) = (Vec::new(), crate::page_rows(limit));
+    for (place, (it, own)) in (0_u64..).zip(parts).skip(first) {
+        // A page that is full still looks for a row, to say whether there are more.
+        let room = limit - rows.len();
+        let page = peer(it).with_expiry(PATIENCE).payments(own, ledger, after.take(), room.max(1));
+        let page = answer(&format!("the hub {it}"), PATIENCE, page).await?;
+        let next = match room {
+            0 => (!page.rows.is_empty() || page.more).then_some(0),
+            _ => page.next.map(|row| if row < CARRIED { row } else { row - CARRIED + CARRIED_BIT }),
+        };
+        rows.extend(page.rows.into_iter().take(room));
+        if let Some(row) = next {
+            return Ok(Page { rows, next: Some(place << ROW_BITS | row), more: true });
+        }
+    }
+    Ok(Page { rows, next: None, more: false })
+}
+
+pub(super) async fn prune(hub: Ref<Hub>, through: u64) -> Result<bool> {
+    let Some(scheme) = Scheme::of(hub).await? else {
+        return hub.read(|hub| hub.windows).update(|windows| windows.prune(through));
+    };
+    ensure!(through < scheme.open(), "window {through} is not closed");
+    let parts = scheme.0.iter().filter_map(|it| Some((&it.address, it.part_of(through)?)));
+    let pruned = ask(parts.map(|(it, own)| (it, peer(it).with_expiry(PATIENCE).prune(own)))).await?;
+    Ok(pruned.into_iter().all(|is_done| is_done))
+}
+
+/// Where the scheme's hubs call each other, and themselves. Windows have this hub's own numbers here.
+#[object(name = "Peer")]
+pub struct Peer {
+    pub(super) hub: Ref<Hub>,
+}
+
+pub(super) async fn called_by_peer(this: Ref<Peer>) -> Result<Ref<Hub>> {
+    let (hub, caller) = (this.read(|it| it.hub), caller().ok_or("call this by its grant")?);
+    be_informed(hub).await?;
+    if caller == address() || hub.read(|hub| hub.peers.contains(&caller)) {
+        return Ok(hub);
+    }
+    Err(for_now("unavailable", format_args!("{} has yet to be given {caller} in `link`", address())))
+}
+
+#[methods]
+impl Peer {
+    /// Any member may ask, since a hub is looked at before it is listed.
+    pub async fn standing(this: Ref<Self>) -> Result<Standing> {
+        let hub = this.read(|it| it.hub);
+        be_informed(hub).await.map(|()| hub.read(Hub::standing))
+    }
+
+    /// As `standing`, once no restore can make it forget these hubs.
+    pub async fn greet(this: Ref<Self>, hubs: Vec<String>) -> Result<Standing> {
+        let hub = called_by_peer(this).await?;
+        check_hubs(hub, &hubs)?;
+        companion::note(hub, &Note::Greeted).await.map(|()| hub.read(Hub::standing))
+    }
+
+    pub async fn enter(this: Ref<Self>, hubs: Vec<String>) -> Result<Standing> {
+        let hub = called_by_peer(this).await?;
+        check_hubs(hub, &hubs)?;
+        enter(hub, &hubs).await
+    }
+
+    pub async fn close(this: Ref<Self>, number: u64) -> Result<Window> {
+        windows::close(called_by_peer(this).await?, number).await
+    }
+
+    pub async fn window(this: Ref<Self>, number: u64, only: Option<String>) -> Result<Window> {
+        current(called_by_peer(this).await?).await?.read(|it| it.show(Some(number), only.as_deref()))
+    }
+
+    pub async fn window_of(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<u64>> {
+        current(called_by_peer(this).await?).await?.read(|it| it.find(&id, payer.as_ref()))
+    }
+
+    pub async fn payments(
+        this: Ref<Self>,
+        number: u64,
+        ledger: String,
+        after: Option<u64>,
+        limit: usize,
+    ) -> Result<Page<Netted, u64>> {
+        current(called_by_peer(this).await?)
+            .await?
+            .read(|it| it.payments(number, &ledger, after, Some(limit)))
+    }
+
+    pub async fn prune(this: Ref<Self>, through: u64) -> Result<bool> {
+        called_by_peer(this).await?.read(|hub| hub.windows).update(|windows| windows.prune(through))
+    }
+}
