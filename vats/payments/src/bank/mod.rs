@@ -655,6 +655,8 @@ struct Summary {
 struct Funds {
     balance: i64,
     held: i64,
+    #[serde(default)]
+    incoming: i64,
 }
 
 async fn funds(bank: Ref<Bank>, account: u64) -> Result<Funds> {

@@ -8,17 +8,18 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Note, OrderKey, Payment, RELAYED, THE_HUB, THE_LEDGER, orders, switch};
+use super::{Bank, Note, OrderKey, Payment, RELAYED, THE_HUB, THE_LEDGER, funds_if_any, orders, switch};
 use crate::{
     MAX_ID_BYTES, PATIENCE, answer, check_text,
     companion::{catch_up, note},
     digest, for_now,
     hub::SwitchCalls,
     messages::{Mode, Outcome, REFUNDED_BEFORE, Side},
-    refusal,
+    refusal, under_way,
 };
 
 pub(super) const PREFIX: &str = "return~";
+const HOLDS_AT_ONCE: usize = 1000;
 const MOST_PARTS: u32 = 100;
 /// As much of the first payment's ID as fits in a return's.
 const SHOWN_ID_BYTES: usize = 100;
@@ -140,10 +141,47 @@ impl Bank {
     }
 }
 
+/// A payer may be told of a commit before the payee's ledger is. Until then, that has the credit on hold.
+async fn check_not_on_hold(bank: Ref<Bank>, Return { payment, account, .. }: &Return) -> Result<()> {
+    #[record]
+    struct Hold {
+        id: String,
+        account: u64,
+        amount: i64,
+    }
+    #[record]
+    #[serde(untagged)]
+    enum Cursor {
+        Number(u64),
+        Text(String),
+    }
+    #[record]
+    struct Holds {
+        rows: Vec<Hold>,
+        next: Option<Cursor>,
+    }
+    if funds_if_any(bank, *account).await?.is_none_or(|funds| funds.incoming == 0) {
+        return Ok(());
+    }
+    let (ledger, mut after) = (bank.read(|bank| bank.place.party), None);
+    loop {
+        let holds: Holds = answer(THE_LEDGER, PATIENCE, ledger.call("holds", (after, HOLDS_AT_ONCE))).await?;
+        if holds.rows.iter().any(|hold| (&hold.id, hold.account) == (payment, *account) && hold.amount > 0) {
+            return Err(under_way(payment));
+        }
+        let Some(next) = holds.next else { return Ok(()) };
+        after = Some(next);
+    }
+}
+
 pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     check_text("an ID", &terms.payment, MAX_ID_BYTES)?;
     let history = incarnation();
     catch_up(bank).await?;
+    if bank.read(|bank| bank.credits(terms).is_empty()) {
+        check_not_on_hold(bank, terms).await?;
+        catch_up(bank).await?;
+    }
     let (payment, refunded) = bank.read(|bank| bank.draft_return(terms))?;
     if payment.outcome.is_final() {
         return Ok(payment);

@@ -103,3 +103,29 @@ fn an_exchanged_payment_is_returned_only_to_a_payer_that_is_named() {
     assert!(give(None).contains("give the `payer`"));
     assert_eq!(give(Some(Side { ledger: "north".into(), account: 1 })), "committed");
 }
+
+#[test]
+fn a_payment_that_its_payer_knows_as_paid_is_not_unknown_to_a_payee_that_was_cut_off() {
+    let mut were_told_early = 0;
+    for steps in 0..40 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let order = order_to("x", "south", 1, 100);
+        let give = |payment: &str| {
+            fate(scheme.banks[1].return_payment(Return { payment: payment.into(), ..part(1, 0) }).wait())
+        };
+        scheme.banks[0].pay(&order);
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(scheme.centre.kernel, scheme.kernels[1]);
+        world.advance(Duration::from_secs(1));
+        let is_on_hold = || scheme.ledgers[1].balance(1).wait().unwrap().incoming > 0;
+        if fate(scheme.banks[0].pay(&order).wait()) == "committed" && is_on_hold() {
+            were_told_early += 1;
+            assert_eq!([give("x"), give("y")], ["later: under_way", "error: no_payment"], "{steps}");
+            world.heal();
+            world.advance(A_WHILE);
+            assert_eq!(give("x"), "committed");
+        }
+    }
+    assert!(were_told_early > 0);
+}
