@@ -25,6 +25,7 @@ an independent reader to refute. Those that stood are in [the known issues](../d
 | `urls.revoked` goes back too | Nothing was revoked since the image. | Something was, and no other machine lists it. |
 | The archive lags while its rows are sent again | The archive is away for an hour, or loses an object, and no copy is ever lost. Payments may not wait for it, and no wait may pass 60 s. | Every copy is lost a second after the archive's return. What it lacks takes minutes to send, whether or not the kernel confirms more meanwhile. [To stop then](archive.md#whether-a-running-kernel-waits-for-a-second-pass) would bound only the addition. To write each object twice would outlast the loss of one, and move the limit to two. |
 | Two flattened fields take one number | The type is a tagged enum whose variant flattens a struct with an amount. | That struct is flattened once more, beside a float of the same name. Both make the same calls and errors on every input. To write the result out and compare needs `Serialize` of every result, and WebAssembly has no flag for an inexact cast. |
+| A fingerprint that 0.7 gave | 0.7 took a reference that works, and a vat stored its number. Payments by it must go on. | 0.7 had it broken first, the vat stored that number, and then it came to work or was dropped. Asking writes nothing and 0.7 deletes the broken one's row, so both runs leave the same rows, and what a vat stored is opaque. While 0.7 leads, its answers are its own. Later code [withholds](bugs/fingerprint-changed-at-a-break.md) each that 0.7 would contradict. |
 
 Four more need no second run:
 

@@ -103,7 +103,7 @@ impl<'a> Past<'a> {
 }
 
 impl Identity {
-    pub fn origin(&self, name: vatkeep_wire::Name, generation: u32) -> Origin {
+    pub fn digest(&self, name: vatkeep_wire::Name, generation: u32) -> [u8; 16] {
         let mut hasher = self.signer(Purpose::Origin);
         hasher.write(&name.home.0);
         [name.incarnation.0, name.number, generation.into()]
@@ -111,7 +111,7 @@ impl Identity {
             .iter()
             .for_each(|it| hasher.write(it));
         hasher.write(&name.tag.0);
-        Origin::Name(hasher.finish128().as_bytes())
+        hasher.finish128().as_bytes()
     }
 
     pub fn fingerprint(&self, vat: VatId, origin: Origin) -> u64 {

@@ -127,6 +127,8 @@ pub(crate) struct Pair {
     last_claim_answered: u64,
     /// See [`SavedPair::generation`].
     generation: Option<u32>,
+    /// A refuted rumour that its imports have their fingerprints from.
+    forerunner: Option<PairId>,
     /// An acknowledgement that has not been saved yet.
     heard: Option<Ack>,
     awaits_trim: bool,
@@ -158,6 +160,7 @@ impl Pair {
             has_calls_by_name: false,
             last_claim_answered: 0,
             generation: None,
+            forerunner: None,
             row,
             link: None,
             changed: false,
@@ -399,6 +402,7 @@ impl PairStep<'_> {
             let pair = &mut peers.pairs[id.0 as usize];
             pair.has_calls_by_name = !pair.is_live() && pair.row.awaited > 0;
         }
+        self.find_forerunners();
         for id in (0..self.peers.pairs.len() as u32).map(PairId) {
             self.mend_wrapped_count(id);
             let row = &self.peers[id].row;
@@ -458,7 +462,8 @@ impl PairStep<'_> {
         if let Some(id) = self.peers.find(Party { id: peer, incarnation: WHOEVER_ANSWERS }) {
             self.peers.by_id[&peer].rumoured.retain(|other| *other != id);
             let pair = self.pair_mut(id);
-            (pair.row.incarnation, pair.row.standing, pair.generation) = (incarnation, standing, generation);
+            (pair.row.incarnation, pair.row.standing) = (incarnation, standing);
+            self.set_generation(id, generation);
             return id;
         }
         let id = PairId(self.peers.pairs.len() as u32);
@@ -483,7 +488,8 @@ impl PairStep<'_> {
             overdrafts: Vec::new(),
         };
         self.peers.pairs.push(Pair::new(row, &mut self.peers.by_id));
-        self.pair_mut(id).generation = generation;
+        self.pair_mut(id);
+        self.set_generation(id, generation);
         id
     }
 

@@ -104,7 +104,12 @@ impl PairStep<'_> {
             let home = self.peers.find(wire::trace::Party { id: name.home, incarnation: name.incarnation });
             home.and_then(|home| self.find_import(home, export))
         };
-        let stray = || self.db.strays.get(&name).copied().inspect(|id| _ = self.db.stray_names.get(id));
+        let stray = || {
+            if !self.db.strays.is_empty() {
+                self.db.strays.get(&self.kept_under(name));
+            }
+            self.db.strays.get(&name).copied().inspect(|id| _ = self.db.stray_names.get(id))
+        };
         let id = known.or_else(stray)?;
         self.db.unconfirmed.get(&id);
         self.graph.need(id);

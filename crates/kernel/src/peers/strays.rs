@@ -9,7 +9,7 @@ use vatkeep_abi::Code;
 use vatkeep_wire::{Export, Name};
 
 use super::PairStep;
-use crate::state::{Kind, ObjectId, PairId, Standing, Stray};
+use crate::state::{Kind, Numbering, ObjectId, Origin, PairId, Standing, Stray};
 
 impl PairStep<'_> {
     pub(crate) fn import_name(&self, pair: PairId, Export { number, tag }: Export) -> Name {
@@ -44,9 +44,11 @@ impl PairStep<'_> {
     pub(super) fn stray(&mut self, name: Name, code: Code) -> ObjectId {
         self.find_stray(name).map(|(id, _)| id).unwrap_or_else(|| {
             let id = self.new_object(Kind::Broken(code));
-            let origin = self.origin_of_stray(name, code);
-            self.graph.object_mut(id).origin = origin.map(Box::new);
-            self.list_stray(id, Stray { name, is_refuted: false, has_origin: origin.is_some() });
+            let source = self.source_of_stray(name, code, id);
+            self.graph.object_mut(id).source = Some(Box::new(source));
+            let is_by_id = matches!(source.origin, Origin::Id(own) if own == id);
+            let numbering = if is_by_id { Numbering::Withheld } else { Numbering::Lasting };
+            self.list_stray(id, Stray { name, is_refuted: false, numbering });
             id
         })
     }
@@ -60,7 +62,7 @@ impl PairStep<'_> {
         };
         let code = self.breakage(id).unwrap_or(cause);
         let object = self.graph.object_mut(id);
-        object.origin = object.origin().map(Box::new);
+        object.source = object.source().map(Box::new);
         object.kind = Kind::Broken(code);
         self.fire_watches(id, code);
         self.list_stray(
@@ -68,7 +70,7 @@ impl PairStep<'_> {
             Stray {
                 name: self.import_name(pair, export),
                 is_refuted: !self.peers[pair].has_ended(),
-                has_origin: true,
+                numbering: Numbering::Lasting,
             },
         );
         Some(id)
@@ -82,12 +84,12 @@ impl PairStep<'_> {
 
     /// Nothing holds this broken object any more.
     pub(crate) fn forget_stray(&mut self, id: ObjectId) {
-        if let Some(Stray { name, is_refuted, has_origin }) = self.db.stray_names.remove(&id)
+        if let Some(Stray { name, is_refuted, numbering }) = self.db.stray_names.remove(&id)
             && self.db.strays.get(&name) == Some(&id)
         {
             self.db.strays.remove(&name);
-            if !has_origin && !is_refuted {
-                self.keep_stray_id(name, id);
+            if numbering != Numbering::Lasting && !is_refuted {
+                self.keep_stray_id(name, id, numbering);
             }
         }
     }

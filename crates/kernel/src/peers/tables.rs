@@ -188,10 +188,10 @@ impl PairStep<'_> {
     pub(crate) fn add_import(&mut self, pair: PairId, export: Export) -> ObjectId {
         let kind = Kind::Import(Import { pair, export, gone: None });
         let stray = self.take_back_stray(self.import_name(pair, export));
-        let (origin, is_upgraded) = (self.origin_in(pair, export), self.log.backing().is_upgraded());
+        let (source, is_upgraded) = (self.source_in(pair, export), self.log.backing().is_upgraded());
         let id = stray.unwrap_or_else(|| self.new_object(kind.clone()));
         let object = self.graph.object_mut(id);
-        object.origin = object.origin.take().filter(|_| is_upgraded).or(origin.map(Box::new));
+        object.source = object.source.take().filter(|_| is_upgraded).or(source.map(Box::new));
         object.kind = kind;
         self.list_import(pair, export, id);
         id

@@ -231,7 +231,7 @@ tables! {
     /// Who must wait for room on the disk before a long value is made: for the pair, or with the last of all IDs, for the store.
     66 withheld: (PairId, Listener) => (), ordered true;
     /// For each batch that has open items.
-    78 batches: PromiseId => ItemKeys, ordered false, numbered();
+    77 batches: PromiseId => ItemKeys, ordered false, numbered();
 }
 
 tables! {
@@ -323,8 +323,6 @@ tables! {
     65 watched: PairId => (), ordered false;
     /// Only release 0.6 stored these, and nothing reads them.
     72 versions: PairId => u8, ordered false;
-    /// The IDs that strays of 0.7 had, by which vats may still know them.
-    77 stray_ids: vatkeep_wire::Name => ObjectId, ordered false;
 }
 
 tables! {

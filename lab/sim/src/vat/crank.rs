@@ -208,6 +208,14 @@ impl<'a> Crank<'a> {
         sure(self.host.fingerprint(reference.handle))
     }
 
+    /// `None` if the kernel withholds it.
+    pub fn try_fingerprint(&mut self, reference: Ref) -> Option<u64> {
+        match self.host.fingerprint(reference.handle) {
+            Err(fault) if fault.0.contains("finish the upgrade") => None,
+            result => Some(sure(result)),
+        }
+    }
+
     pub fn vat_of(&self, object: Ref) -> Vat {
         self.stage.oracle.object(object.id()).vat
     }

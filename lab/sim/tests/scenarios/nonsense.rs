@@ -11,7 +11,7 @@ use vatkeep_wire::{
 
 use crate::*;
 
-fn name_of_root(world: &mut World, vat: Vat) -> (Id, Name) {
+pub fn name_of_root(world: &mut World, vat: Vat) -> (Id, Name) {
     let root = world.root(vat);
     let Reply::Name(name) = world.admin(vat.kernel, Command::Share { url: root.token }) else {
         panic!("no name")

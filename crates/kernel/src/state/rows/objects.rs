@@ -54,7 +54,14 @@ pub(crate) struct Object {
     pub kind: Kind,
     /// Rows of 0.7 end before it.
     #[serde(deserialize_with = "super::unless_ended", skip_serializing_if = "Option::is_none")]
-    pub origin: Option<Box<Origin>>,
+    pub source: Option<Box<Source>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Source {
+    pub origin: Origin,
+    /// Release 0.7 would give it another fingerprint, so it has none while a copy may still run that.
+    pub is_withheld: bool,
 }
 
 /// What a reference to another kernel's object has its fingerprints from, since it gets another local ID if it is
@@ -65,21 +72,21 @@ pub(crate) enum Origin {
     Name([u8; 16]),
     /// In a pair that 0.7 made, or may have.
     Pair(PairId, Export),
-    /// The local ID that 0.7 gave it as a [stray](Stray).
+    /// The local ID that it had as a [stray](Stray), under 0.7 or while a copy might still run that.
     Id(ObjectId),
 }
 
 impl Object {
     pub fn new(born: u32, kind: Kind) -> Self {
-        Self { holds: Holds::default(), exports: 0, born, watched: false, kind, origin: None }
+        Self { holds: Holds::default(), exports: 0, born, watched: false, kind, source: None }
     }
 
-    pub fn origin(&self) -> Option<Origin> {
+    pub fn source(&self) -> Option<Source> {
         match self.kind {
-            Kind::Import(Import { pair, export, .. }) if self.origin.is_none() => {
-                Some(Origin::Pair(pair, export))
+            Kind::Import(Import { pair, export, .. }) if self.source.is_none() => {
+                Some(Source { origin: Origin::Pair(pair, export), is_withheld: false })
             }
-            _ => self.origin.as_deref().copied(),
+            _ => self.source.as_deref().copied(),
         }
     }
 }
@@ -151,9 +158,21 @@ pub(crate) struct Stray {
     pub name: Name,
     /// Its home has shown that it names nothing, so there is no use in claiming it again.
     pub is_refuted: bool,
-    /// Its object has one. Rows of 0.7 end before this.
+    /// Rows of 0.7 end before this.
     #[serde(deserialize_with = "super::unless_ended")]
-    pub has_origin: bool,
+    pub numbering: Numbering,
+}
+
+/// What a stray's fingerprints are from.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum Numbering {
+    /// Its local ID.
+    #[default]
+    Of0_7,
+    /// An origin that it will have again.
+    Lasting,
+    /// Its local ID, once no copy can run 0.7.
+    Withheld,
 }
 
 key_via!(Name, |name: Name| (name.home, name.incarnation.0, name.number, name.tag.0), |(

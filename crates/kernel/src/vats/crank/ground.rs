@@ -46,8 +46,8 @@ pub(super) trait Ground {
 
     /// The crank must have been given the object.
     fn kind(&mut self, id: ObjectId) -> Result<&Kind, Cold>;
-    /// Of such an object, if it is another kernel's.
-    fn origin(&mut self, id: ObjectId) -> Result<Option<Origin>, Cold>;
+    /// Of such an object, if it is another kernel's. It is refused while it is withheld.
+    fn origin(&mut self, id: ObjectId) -> Result<Option<Origin>, Fault>;
     fn promise(&mut self, id: PromiseId) -> Result<Option<&PromiseState>, Cold>;
     fn map_entry(&mut self, key: &MapKey) -> Result<Option<&Message>, Cold>;
     /// Shows `visit` each key of a map from `from` on, until it returns false.
@@ -172,8 +172,14 @@ impl Ground for VatStep<'_> {
         Ok(&self.graph.objects().read(&id)?.expect("what a crank has been given exists").kind)
     }
 
-    fn origin(&mut self, id: ObjectId) -> Result<Option<Origin>, Cold> {
-        Ok(self.graph.objects().read(&id)?.and_then(Object::origin))
+    fn origin(&mut self, id: ObjectId) -> Result<Option<Origin>, Fault> {
+        match self.graph.objects().read(&id)?.and_then(Object::source) {
+            Some(source) if source.is_withheld && !self.log.backing().is_upgraded() => super::host::fault(
+                "this reference came before its home was known, so it has no fingerprint while a copy of this kernel \
+                 may still run release 0.7: finish the upgrade, and try again",
+            ),
+            source => Ok(source.map(|source| source.origin)),
+        }
     }
 
     #[inline]

@@ -295,13 +295,15 @@ impl Ground for View<'_> {
         Ok(&read.inspect_err(|_| self.is_stumped = true)?.expect("what a crank has been given exists").kind)
     }
 
-    fn origin(&mut self, id: ObjectId) -> Result<Option<crate::state::Origin>, Cold> {
+    fn origin(&mut self, id: ObjectId) -> Result<Option<crate::state::Origin>, vatkeep_abi::Fault> {
         if !matches!(self.kind(id)?, Kind::Import(_) | Kind::Broken(_)) {
             return Ok(None);
         }
         self.stumped_if(self.overlay.kinds.contains_key(&id))?;
         let read = self.snapshot.objects.read_for(&id, &mut self.overlay.objects, self.storage);
-        Ok(read.inspect_err(|_| self.is_stumped = true)?.and_then(Object::origin))
+        let source = read.inspect_err(|_| self.is_stumped = true)?.and_then(Object::source);
+        self.stumped_if(source.is_some_and(|source| source.is_withheld))?;
+        Ok(source.map(|source| source.origin))
     }
 
     /// Only the kernel knows what becomes of a promise that an earlier crank has made or resolved.
