@@ -20,6 +20,7 @@ an independent reader to refute. Those that stood are in [the known issues](../d
 | A reference dies with its giver | The giver gave it to no one, so the object must be collected. | The giver added a taker and handed it on, while cut off from the home. |
 | A fulfilled promise is in doubt, or waits | The call that was pipelined on it may yet arrive, and a later one must not overtake it. | It never will. One object has one local ID, so calls by way of the promise cannot be held apart. |
 | A URL from after the backup, with every list lost | Its holder revoked it during a cut, so a thief who has it must be refused. | No one revoked it. This one has had no second reader. |
+| A URL that 0.7 gave after the backup, with the disk lost before any upgrade | It was a teller for account 1, so it must debit that. | It was a reader, or a teller for account 2. That version logged nothing as it made one, and its list has only a hash of the token. |
 | A repeat with no age runs again | The key is new, and first comes after the restore. | It came after the backup too, and only the lost store knew. |
 | A past balance, with no directory | It is 11:00, so the restored ledger must take payments, and later answer for noon. | It has answered for noon, and every clock that is left has been set back to 11:00. |
 | `urls.revoked` goes back too | Nothing was revoked since the image. | Something was, and no other machine lists it. |

@@ -20,7 +20,7 @@ A restored store gives each such URL that it has never had a row with no target,
 2. The store revokes a URL while the list's disk is full, and forgets the row a day later. A later backup then lacks the URL, and the list has only its pin. So the store keeps one small row for each URL whose deed it has listed or seen, and no list overrules it.
 3. The vat cannot answer, the holder revokes the URL and is told that there is none, and a later try succeeds. So the row stays, and that revocation counts.
 
-**Not given again:** roots, imports, objects with no deed (all that 0.7's vats made), a URL that was pinned while it was still a promise, and anything after a start with no backup, whose store has another secret. `url lost` names those.
+**Not given again:** roots, imports, objects with no deed, a URL that was pinned while it was still a promise, and anything after a start with no backup, whose store has another secret. `url lost` names those.
 
 ## The vats' half
 
@@ -37,10 +37,18 @@ Each teller, desk and reader gets a random ID in its deed, and the log's `Revoke
 
 **Mandates.** The log already has each one's terms, and its *generation*, which counts its revocations. So the deed has only the name and generation, and is honoured if the log has that generation in force.
 Terms in the deed would undo a later narrowing. The grant keeps its one object, so none is made twice.
-A ledger that is not yet sure of its log gives no deed: a revocation that comes back later breaks the reference without raising the generation, and a renewal would then revive it.
 
-**Still lost:** those mandates, and an arbiter's buyers and sellers. An arbiter takes a funded deal back from the escrow, but a repeat of its `open` then displaces the earlier parties, and the arbiter has no log to say so.
-A deed would revive a displaced party at the next restore. A cure must bind parties to the settlement's ID and never displace them, or else log that.
+**What a party gives before it is sure.** At first such a mandate had no deed, and such a teller had one of the era that `open_without` was about to end. Refusing the call until the party is sure would have been simplest,
+but the operator is told to repeat lost changes at just that time. So those gifts get an era of their own, which is logged once the party is sure: after the end of the others, and after all that was revoked meanwhile.
+A restore drops an era that has yet to begin, since it may have begun in the lost history. A revocation that comes back from the log can break a late mandate and leave its generation, so that also revokes its ID.
+
+**An arbiter's parties.** An arbiter has no log, and a repeated `open` of an adopted deal used to displace its parties, so a deed would have revived a displaced one. Now a party belongs to one settlement for good, and a repeat gives more parties.
+The only way to be displaced is that the escrow drops the settlement, so the escrow is the log. That needed one more rule: an interrupted opening that is repeated with other amounts gets a new settlement ID. Otherwise the party of a refused try,
+whose refusal a restore had lost, could have released other legs. The tries of a deal that a version before 0.6 first opened share one ID, so their parties come back only with a backup that has the deal.
+
+**What 0.7 gave out.** No vat has an index of its gifts, but the kernel has one of its pins. So when a vat first can revive, the kernel reads its URLs once and calls `draw_deed` with each pinned object, and it does so at any later pin of an object with no deed.
+The deed keeps the fingerprint as its ID, by which a backup's twin is revoked. It has a random second one, since 0.7 may use a fingerprint again and then logs that it is not revoked.
+Sending the object's stored bytes as its deed would have needed no call, but has no era. If the disk is lost before that upgrade, [nothing has the facts](no-cure.md).
 
 ## A backup from before the upgrade
 

@@ -262,3 +262,5 @@ pub const DEED_KEY: &[u8] = b"\xffvatkeep deed";
 /// lost. It answers with the object, or with null if that was revoked. Only the kernel's call has no [`Host::caller`].
 pub const REVIVE_GRANT: &str = "\0revive";
 pub const REVIVE_METHOD: &str = "revive";
+/// That object gets this, with each object of its vat that has a pinned URL and no deed. It may give that one before it answers.
+pub const DRAW_DEED_METHOD: &str = "draw_deed";

@@ -12,16 +12,24 @@ impl<T: Object> Ref<T> {
     /// object is pinned, the kernel keeps the deed outside its store, for the object that [revives](Self::revives).
     #[track_caller]
     pub fn with_deed(state: T, deed: &impl Sendable) -> Self {
-        let (this, deed) = (Self::new(state), cbor::encode(deed));
+        let this = Self::new(state);
+        Self::give_deed(this, deed);
+        this
+    }
+
+    /// For an object of this vat that was made without one, as by an earlier version. If that has a pinned URL, the kernel calls
+    /// `draw_deed(object)` at the object that [revives](Self::revives), and keeps the deed that it has when that answers.
+    #[track_caller]
+    pub fn give_deed(this: Self, deed: &impl Sendable) {
+        let deed = cbor::encode(deed);
         assert!(deed.refs.is_empty(), "a deed cannot have a reference");
         history::trace_given(deed.as_value());
         history::unit_step(|| crank::host(|host| host.map_set(this.deeds(), KEY, Some(deed.as_value()))));
-        this
     }
 
     /// `None` unless this is an unrevoked `T` of this vat that has one. It traps if that is no `D`.
     ///
-    /// Neither this nor the next is a method, which would hide the stub of a vat's own method of that name.
+    /// None of these is a method, which would hide the stub of a vat's own method of that name.
     pub fn deed<D: DeserializeOwned>(this: Self) -> Option<D> {
         trace_use(this.handle(), T::CLASS);
         let body = history::own_step(|| {

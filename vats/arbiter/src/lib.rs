@@ -4,13 +4,16 @@
 //! cannot race each other or the deadline: whoever is too late is told so. A call succeeds only once the escrow has done
 //! what it asks. The buyer's ledger sees to it that an account pays a deal once, whichever arbiter opens it.
 
+mod revival;
+
+use revival::{Deed, Reviver};
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement::{
     Desk, DeskCalls, Leg, Outcome, Settlement, Status, deal_id, deal_name, earlier_deal_name,
     escrow::{CONDITIONS_GRANT, Evidence},
 };
 
-vat!(Arbiter, Buyer, Seller, Verdicts);
+vat!(Arbiter, Buyer, Seller, Verdicts, Reviver);
 export!(run);
 vatkeep_sdk::routine! { payments: [open], reads: [deal, outcome] }
 
@@ -65,9 +68,26 @@ struct Open {
     /// What its settlement's ID was made from.
     #[serde(default, rename = "secret")]
     secret: Option<Bytes>,
+    /// Its legs' accounts and amounts, unless it was adopted, or opened before version 0.8.
+    #[serde(default, rename = "amounts")]
+    amounts: Option<Vec<(u64, i64)>>,
+}
+
+fn amounts(legs: &[Leg]) -> Vec<(u64, i64)> {
+    legs.iter().map(|leg| (leg.account, leg.amount)).collect()
 }
 
 impl Open {
+    /// Whether an `open` with these legs goes on with this one, under the same settlement and for the same parties.
+    fn is_finished_by(&self, legs: &[Leg]) -> bool {
+        self.is_interrupted && self.amounts.as_ref().is_none_or(|it| *it == amounts(legs))
+    }
+
+    /// Whether it begins another in this one's place, if the escrow does not have this one.
+    fn may_give_way_to(&self, legs: &[Leg]) -> bool {
+        if self.is_interrupted { !self.is_finished_by(legs) } else { self.is_refused() }
+    }
+
     fn may_have_run(&self) -> bool {
         let did_not_run = |error: Error| error.effect() == Some(Effect::DidNotRun);
         !self.is_refused() && !self.outcome.settled().is_some_and(|it| it.is_err_and(did_not_run))
@@ -126,12 +146,14 @@ impl Vat for Arbiter {
         let this =
             Ref::new(Self { escrow, deals: Map::new(), earlier: Earlier::Unasked, excluded: Map::new() });
         Ref::new(Verdicts { arbiter: this }).grant_as(CONDITIONS_GRANT);
+        Reviver::serve(this);
         Ok(this)
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
         Alarm::new("keyless_arbiter", "").clear("arbiter");
         Ref::new(Verdicts { arbiter: this }).grant_as(CONDITIONS_GRANT);
+        Reviver::serve(this);
         this.update(|arbiter| {
             if arbiter.earlier == Earlier::MayBeLost {
                 arbiter.note_earlier_deals(true);
@@ -155,9 +177,9 @@ impl Arbiter {
                 sleep(Duration::ZERO).await;
             }
         }
-        if let Some(attempt) = this.read(|arbiter| {
-            Some(arbiter.deals.get(&id).filter(|it| it.is_refused() && !it.is_interrupted)?.attempt)
-        }) {
+        if let Some(attempt) =
+            this.read(|arbiter| Some(arbiter.deals.get(&id).filter(|it| it.may_give_way_to(&legs))?.attempt))
+        {
             check_is_dropped(this, &id).await?;
             let is_same = this.read(|arbiter| arbiter.deals.get(&id).is_none_or(|it| it.attempt == attempt));
             ensure!(is_same, "there is already a deal `{id}`");
@@ -182,8 +204,9 @@ impl Arbiter {
             tail!(Self::finish_opening(this, id, open, status));
         }
         if matches!(taken, Ok(Some(_))) && !is_refused() {
-            let buyer = Ref::new(Buyer { arbiter: this, id: id.clone(), attempt });
-            let seller = Ref::new(Seller { arbiter: this, id, attempt });
+            let deed = |is_buyer| Deed::new(&id, &open.deal, attempt, is_buyer);
+            let buyer = Ref::with_deed(Buyer { arbiter: this, id: id.clone(), attempt }, &deed(true));
+            let seller = Ref::with_deed(Seller { arbiter: this, id: id.clone(), attempt }, &deed(false));
             let (parties, resolver) = Promise::open();
             resolver.fulfil(Parties { buyer, seller, expires: open.deal.expires });
             return Ok(parties);
@@ -212,8 +235,8 @@ impl Arbiter {
         }
         let earlier = self.deals.get(id);
         if let Some(earlier) = &earlier {
-            if !earlier.is_interrupted {
-                ensure!(earlier.is_refused(), "there is already a deal `{id}`");
+            if !earlier.is_finished_by(legs) {
+                ensure!(earlier.may_give_way_to(legs), "there is already a deal `{id}`");
                 earlier.resolver.reject("the escrow refused the deal");
             }
             // An earlier version's ID may have been refused because it was paid.
@@ -222,14 +245,16 @@ impl Arbiter {
             }
         }
         settlement.check()?;
-        let ((verdict, resolver), deal, is_interrupted) = match earlier {
-            Some(Open { is_interrupted: true, when: Some(when), resolver, deal, secret, .. }) => {
+        let unfinished = earlier.filter(|it| it.is_finished_by(legs));
+        let first_amounts = unfinished.as_ref().and_then(|it| it.amounts.clone());
+        let ((verdict, resolver), deal, attempt, is_interrupted) = match unfinished {
+            Some(Open { when: Some(when), resolver, deal, secret, attempt, .. }) => {
                 (settlement.id, settlement.note) = (deal.settlement.clone(), secret);
-                ((when, resolver), deal, true)
+                ((when, resolver), deal, attempt, true)
             }
             _ => {
                 let deal = Deal { settlement: settlement.id.clone(), expires: now() + TERM, verdict: None };
-                (Promise::open_for(TERM), deal, false)
+                (Promise::open_for(TERM), deal, random(), false)
             }
         };
         (settlement.when, settlement.when_from) = (Some(verdict.cast()), Some(vatkeep_sdk::address()));
@@ -241,16 +266,17 @@ impl Arbiter {
             deal,
             resolver,
             outcome,
-            attempt: random(),
+            attempt,
             when: Some(verdict),
             is_interrupted: false,
             secret: settlement.note,
+            amounts: Some(amounts(legs)).filter(|_| !is_interrupted).or(first_amounts),
         };
         self.deals.insert(id, &open);
         Ok((Open { is_interrupted, ..open }, status))
     }
 
-    /// Takes back a funded deal that a restore has lost. A repeat of its `open` gives new parties.
+    /// Takes back a funded deal that a restore has lost. A repeat of its `open` gives more parties, and displaces none.
     fn adopt(&mut self, id: &str, Evidence { status, submitted, when_from, .. }: &Evidence) {
         let earlier = self.deals.get(id);
         if *when_from != Some(vatkeep_sdk::address())
@@ -258,8 +284,12 @@ impl Arbiter {
         {
             return;
         }
-        earlier.inspect(|it| _ = it.resolver.reject("the escrow refused the deal"));
-        let expires = submitted.map_or(now(), |at| at.min(now())) + TERM;
+        self.take_back(id, status, submitted.map_or(now(), |at| at.min(now())) + TERM);
+    }
+
+    /// In place of any other deal with this ID, which the escrow must have refused.
+    fn take_back(&mut self, id: &str, status: &Status, expires: Time) {
+        self.deals.get(id).inspect(|it| _ = it.resolver.reject("the escrow refused the deal"));
         let (when, resolver) = Promise::open_for(Duration::from_millis(expires.0.saturating_sub(now().0)));
         let (outcome, answer) = Promise::open();
         answer.fulfil(status.clone());
@@ -272,8 +302,9 @@ impl Arbiter {
                 outcome,
                 attempt: random(),
                 when: Some(when),
-                is_interrupted: true,
+                is_interrupted: status.outcome == Outcome::Pending,
                 secret: None,
+                amounts: None,
             },
         );
     }
@@ -362,7 +393,8 @@ impl Arbiter {
             Ruling::Release => open.resolver.fulfil(()),
             Ruling::Refund => open.resolver.reject(format!("refunded by the {by}")),
         };
-        ensure!(in_time, "the deal has expired");
+        let is_paid = open.outcome.settled().is_some_and(|it| check(Ruling::Release, it).is_ok());
+        ensure!(in_time || is_paid, "the deal has expired");
         // A ruling that comes after the escrow has done otherwise is not recorded.
         open.outcome.settled().filter(|_| !is_funded).map_or(Ok(()), |outcome| check(ruling, outcome))?;
         open.deal.verdict = Some(Verdict { ruling, by: by.to_owned(), reason: reason.to_owned(), at: now() });

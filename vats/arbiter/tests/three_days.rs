@@ -530,8 +530,7 @@ fn a_deal_that_a_restored_arbiter_lacks_can_be_decided_or_else_expires() {
 }
 
 #[test]
-#[should_panic = "it is lost"]
-fn known_issue_a_pinned_buyer_dies_in_a_restore() {
+fn a_pinned_buyer_outlasts_a_restore() {
     let world = World::new();
     let sale = Sale::open(&world);
     let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
@@ -544,5 +543,69 @@ fn known_issue_a_pinned_buyer_dies_in_a_restore() {
     sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
     world.advance(Duration::from_secs(60));
     sale.arbiter.deal("bell").wait().unwrap();
-    buyer.release().wait().expect("it is lost");
+    buyer.release().wait().unwrap();
+    assert_eq!(sale.spendable(), [250, 50]);
+}
+
+impl Sale<'_> {
+    fn restore_arbiter(&self, world: &World, backup: &vatkeep_testkit::Backup) {
+        world.restore(self.kernels[0], backup);
+        world.advance(Duration::from_secs(20));
+        self.arbiter.connect(self.escrow.desk().wait().unwrap()).wait().unwrap();
+        world.advance(Duration::from_secs(60));
+    }
+}
+
+#[test]
+fn pinned_parties_outlast_a_repeat_of_open_and_the_end_of_their_deal_but_those_of_a_refused_try_stay_out() {
+    let world = World::new();
+    let sale = Sale::open(&world);
+    let backup = world.backup(sale.kernels[0]);
+    let (refused, legs) = sale.refused_bell(&world);
+    let refused = world.remote(refused.seller).pin();
+    let first = world.remote(sale.arbiter.open("bell", &legs).wait().unwrap().seller).pin();
+    sale.restore_arbiter(&world, &backup);
+    let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+    let legs = vec![Leg::new(teller("east"), 1, -50), Leg::new(teller("west"), 1, 50)];
+    let second = world.remote(sale.arbiter.open("bell", legs).wait().unwrap().buyer).pin();
+    for _ in 0..2 {
+        assert!(first.status().wait().unwrap().unwrap().funded);
+        refused.refund().wait().unwrap_err();
+        sale.restore_arbiter(&world, &backup);
+    }
+    second.release().wait().unwrap();
+    world.advance(4 * DAY);
+    sale.restore_arbiter(&world, &backup);
+    assert_eq!(first.status().wait().unwrap().unwrap().outcome, Outcome::Committed);
+    assert_eq!(first.refund().wait().unwrap_err().message(), "the escrow has paid the seller");
+    second.release().wait().unwrap();
+    assert_eq!(sale.spendable(), [450, 50]);
+}
+
+#[test]
+fn the_party_of_a_refused_try_has_no_say_over_other_legs_after_a_restore_from_any_step_of_its_opening() {
+    for steps in 0..8 {
+        let world = World::new();
+        let sale @ Sale { kernels: [court, east, west], banks, .. } = Sale::open(&world);
+        let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+        let legs = |it: i64| vec![Leg::new(teller("east"), 1, -it), Leg::new(teller("west"), 1, it)];
+        let allow = |debit| banks[0].mandate("escrow", Terms { debit, credit: None, limit: 500 }).wait();
+        allow(Accounts::range(2, 2)).unwrap();
+        world.cut(east, west);
+        let opening = sale.arbiter.open("bell", legs(1));
+        (0..steps).for_each(|_| _ = world.step());
+        let backup = world.backup(court);
+        let refused = world.remote(opening.wait().unwrap().buyer).pin();
+        world.heal();
+        sale.arbiter.outcome("bell").wait().unwrap_err();
+        allow(Accounts::all()).unwrap();
+        sale.restore_arbiter(&world, &backup);
+        let Ok(parties) = sale.arbiter.open("bell", legs(90)).wait() else { continue };
+        let buyer = world.remote(parties.buyer).pin();
+        for _ in 0..2 {
+            refused.release().wait().unwrap_err();
+            sale.restore_arbiter(&world, &backup);
+        }
+        assert_eq!(buyer.release().wait(), Ok(()), "{steps}");
+    }
 }

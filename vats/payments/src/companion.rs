@@ -303,6 +303,23 @@ pub(crate) fn give<T: Object>(place: &Place, make: impl FnOnce(u64) -> T) -> Ref
     Ref::with_deed(make(deed.reader), &deed)
 }
 
+/// Answers the kernel's `draw_deed`, for a reader from before version 0.8. `false`, after a pause, while the party has no era.
+pub(crate) async fn draw_deed<C: Companion, T: Object>(
+    this: Ref<C>,
+    given: Ref<T>,
+    id_of: fn(&T) -> u64,
+) -> bool {
+    let has_read = await_reading(this).await.is_ok();
+    let Some(era) = this.read(|it| it.place().eras.last().copied()).filter(|_| has_read) else {
+        sleep(PATIENCE).await;
+        return !given.is_own();
+    };
+    if given.is_own() && Ref::deed::<Deed>(given).is_none() {
+        Ref::give_deed(given, &Deed { reader: given.read(id_of), era: Some(era) });
+    }
+    true
+}
+
 /// Revokes a reader, by the note that has its ID.
 pub(crate) async fn take_back<C: Companion, T: Object>(
     this: Ref<C>,

@@ -130,6 +130,8 @@ pub(crate) struct Clients {
     pub are_urls_suspended: bool,
     /// The boots that suspended them, and have not found since that the lists were whole.
     doubts: Vec<u64>,
+    /// See [`crate::Kernel::draw_earlier_deeds`].
+    pub has_drawn_deeds: std::cell::Cell<bool>,
 
     filling: keys::Filling,
     pins: keys::Pins,

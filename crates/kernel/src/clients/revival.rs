@@ -5,11 +5,13 @@
 //! any URL. It then asks the vat for the object, by a call under the empty key, which no client can use.
 //!
 //! So the kernel's lists and the vat each have a veto. The lists count only if none has been lost since the pin.
+//!
+//! An object that an earlier version of its vat made has no deed. The vat is asked for one, under the same key.
 
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, XNonce, aead::Aead};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use vatkeep_abi::{DEED_KEY, DEED_MAP, NULL_BODY, REVIVE_METHOD};
+use vatkeep_abi::{DEED_KEY, DEED_MAP, DRAW_DEED_METHOD, NULL_BODY, REF_BODY, REVIVE_GRANT, REVIVE_METHOD};
 use vatkeep_wire::Token;
 
 use super::{ClientStep, sources};
@@ -45,7 +47,53 @@ impl ClientStep<'_> {
 
     pub(crate) fn need_to_pin(&mut self, token: Token) {
         self.need_to_end_url(token);
-        self.deed_of(token);
+        if self.deed_of(token).is_none() {
+            self.drawer_of(token);
+        }
+    }
+
+    /// A URL's object, unless that is a root, and whom to ask for its deed. It serves as its own probe.
+    fn drawer_of(&mut self, token: Token) -> Option<(Slot, Way)> {
+        let target = self.url(token).ok()?;
+        self.graph.need_way(target)?;
+        let Way::Vat(vat, object) = self.way(target) else { return None };
+        let root = Some(self.vats[vat].row.root).filter(|root| *root != object)?;
+        let key = crate::vats::grant_key(root, REVIVE_GRANT);
+        let Slot::Object(reviver) = *self.vat_db.rows().maps.get(&key)?.slots.first()? else { return None };
+        self.graph.need(reviver);
+        Some((object.into(), Way::Vat(vat, reviver)))
+    }
+
+    /// Only a deed from when no copy can run release 0.7 serves with a backup of that.
+    pub(crate) fn can_draw_deeds(&self) -> bool {
+        self.log.backing().is_upgraded()
+    }
+
+    /// Whether this vat has yet to be asked for the deeds that its pinned objects lack. It is taken to be asked now.
+    pub(crate) fn begin_drawing(&mut self, vat: VatId) -> bool {
+        let key = sources::drawn_key(self.vats[vat].row.root);
+        let is_due = self.db.open_calls.get(&key).is_none();
+        is_due.then(|| self.db.open_calls.create(key, 0)).is_some()
+    }
+
+    /// For a pinned URL. Its deed is listed once the vat has answered.
+    pub(crate) fn draw_deed(&mut self, token: Token) {
+        if let Some((object, way)) = self.drawer_of(token)
+            && !self.has_had(token)
+        {
+            let body = [&[ONE_ARGUMENT], REF_BODY].concat().into();
+            let args = Message { body, slots: [object].into_iter().collect() };
+            self.ask_reviver(token, way, DRAW_DEED_METHOD, args);
+        }
+    }
+
+    fn ask_reviver(&mut self, token: Token, way: Way, method: &str, args: Message) {
+        self.call_began_at(token);
+        let result = PromiseId(self.ids.draw());
+        let reply = ReplyTo::Promise(result);
+        let call = Call { method: method.into(), args, reply, caller: None, sender: None, items: 0 };
+        let key = Some((token, Tail::from_slice(&[])));
+        self.mail.vats.push_back(ToVats::Call { way, call, result, key });
     }
 
     /// What to list for a URL, if its object has a deed. It serves as its own probe.
@@ -129,26 +177,22 @@ impl ClientStep<'_> {
         if !self.is_lost(token) || self.is_reviving(token) || may_have_been_revoked {
             return false;
         }
-        self.call_began_at(token);
         self.note_lost(token, false);
-        let result = PromiseId(self.ids.draw());
-        let call = Call {
-            method: REVIVE_METHOD.into(),
-            args: Message { body: [&[ONE_ARGUMENT], &deed[..]].concat().into(), slots: Default::default() },
-            reply: ReplyTo::Promise(result),
-            caller: None,
-            sender: None,
-            items: 0,
-        };
-        let key = Some((token, Tail::from_slice(&[])));
-        self.mail.vats.push_back(ToVats::Call { way: Way::Vat(vat, reviver), call, result, key });
+        let args = Message { body: [&[ONE_ARGUMENT], &deed[..]].concat().into(), slots: Default::default() };
+        self.ask_reviver(token, Way::Vat(vat, reviver), REVIVE_METHOD, args);
         true
     }
 
     #[cold]
     pub(super) fn end_revival(&mut self, token: Token, outcome: &Outcome) {
-        self.db.open_calls.remove(&token);
+        match self.db.open_calls.get_mut(&token) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.db.open_calls.remove(&token),
+        }
         if !self.is_lost(token) {
+            if !self.has_had(token) {
+                self.list_deed(token);
+            }
             return;
         }
         match outcome.as_ref().map(|value| (value.as_reference(), &value.body[..])) {

@@ -44,6 +44,11 @@ pub(super) fn had_key(url: Token) -> Token {
     key(HAD, UrlId::of(url).0)
 }
 
+/// Whether the vat with this root has been asked for the deeds that its pinned objects lacked.
+pub(super) fn drawn_key(root: crate::state::ObjectId) -> Token {
+    key(HAD, root.0)
+}
+
 impl ClientPart {
     pub fn load_sources(&mut self) {
         self.db.open_calls.scan(&key(HOLDS, 0), |first, _| {

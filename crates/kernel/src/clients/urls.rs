@@ -43,7 +43,9 @@ impl ClientStep<'_> {
             self.clients.url_news.borrow_mut().pinned.push(UrlId::of(token));
         }
         let target = self.cancel_lease(token)?;
-        if self.deed_of(token).is_some() && !self.has_had(token) {
+        if self.deed_of(token).is_none() {
+            self.draw_deed(token);
+        } else if !self.has_had(token) {
             self.list_deed(token);
         }
         Ok(target)

@@ -206,6 +206,7 @@ impl Kernel {
 
     fn note_code(&mut self, vat: VatId, module: &[u8]) {
         self.operator.note_sdk(vat, module);
+        self.clients.has_drawn_deeds.set(false);
         self.offer_lost_urls();
         self.operator.note_code(Past::new(&self.history), vat, module);
         self.operator.note_routine(self.vats[vat].row.root, module);

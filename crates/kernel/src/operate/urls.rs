@@ -84,6 +84,26 @@ impl crate::Kernel {
 
     pub(crate) fn offer_lost_urls(&mut self) {
         self.clients.url_news.borrow_mut().wants_deeds |= self.operator.lost_urls().count > 0;
+        self.draw_earlier_deeds();
+    }
+
+    /// Asks each vat, once it can give URLs again, for the deeds of those that were pinned before.
+    /// It may wait for the disk.
+    pub(crate) fn draw_earlier_deeds(&mut self) {
+        if !ClientStep::of(self).can_draw_deeds() || self.clients.has_drawn_deeds.replace(true) {
+            return;
+        }
+        let mut is_due = false;
+        for name in Vec::from_iter(self.vats.by_name.keys().cloned()) {
+            let reviver = VatStep::of(self).reviver(&name);
+            is_due |= reviver.is_some_and(|(vat, _)| ClientStep::of(self).begin_drawing(vat));
+        }
+        let mut pinned = Vec::new();
+        self.survey().scan_urls(false, Token::default(), |token, url| {
+            pinned.extend((url.target.is_some() && url.lease.is_none()).then_some(token));
+            is_due
+        });
+        pinned.into_iter().filter(|_| is_due).for_each(|token| ClientStep::of(self).draw_deed(token));
     }
 
     /// Asks the vats for the objects of those that the store lacks, unless they are `taken_back`. With `None` it only asks again

@@ -18,7 +18,7 @@ use crate::{
 const MAP: u32 = u32::MAX;
 const PREFIX: &[u8] = b"\xffvatkeep grant ";
 
-pub(super) fn grant_key(root: ObjectId, name: &str) -> MapKey {
+pub(crate) fn grant_key(root: ObjectId, name: &str) -> MapKey {
     (root, MAP, ObjectId(0), Tail::from_slice(&[PREFIX, name.as_bytes()].concat()))
 }
 

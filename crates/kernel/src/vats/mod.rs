@@ -54,6 +54,7 @@ pub(crate) use self::{
     queue::Vats,
     suspend::sent_method,
 };
+pub(crate) use grants::grant_key;
 
 pub(crate) struct VatPart {
     vats: Vats,

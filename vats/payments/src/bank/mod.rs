@@ -707,6 +707,19 @@ impl Counter {
         tail!(Self::give_again(this, deed))
     }
 
+    /// For the kernel.
+    pub async fn draw_deed(this: Ref<Self>, given: Ref<BankReader>) -> Result<()> {
+        vatkeep_sdk::check_is_kernel()?;
+        tail!(Self::draw_when_ready(this, given))
+    }
+
+    async fn draw_when_ready(this: Ref<Self>, given: Ref<BankReader>) -> Result<()> {
+        if !companion::draw_deed(this.read(|it| it.bank), given, |it| it.of.1).await {
+            tail!(Self::draw_when_ready(this, given));
+        }
+        Ok(())
+    }
+
     async fn give_again(this: Ref<Self>, deed: Deed) -> Result<Option<Ref<BankReader>>> {
         let bank = this.read(|it| it.bank);
         match companion::revive(bank, &deed, |id| BankReader { of: (bank, id) }).await {

@@ -374,6 +374,19 @@ impl Switch {
         tail!(Self::give_again(this, deed))
     }
 
+    /// For the kernel.
+    pub async fn draw_deed(this: Ref<Self>, given: Ref<HubReader>) -> Result<()> {
+        vatkeep_sdk::check_is_kernel()?;
+        tail!(Self::draw_when_ready(this, given))
+    }
+
+    async fn draw_when_ready(this: Ref<Self>, given: Ref<HubReader>) -> Result<()> {
+        if !companion::draw_deed(this.read(|it| it.hub), given, |it| it.of.1).await {
+            tail!(Self::draw_when_ready(this, given));
+        }
+        Ok(())
+    }
+
     async fn give_again(this: Ref<Self>, deed: Deed) -> Result<Option<Ref<HubReader>>> {
         let hub = this.read(|it| it.hub);
         match companion::revive(hub, &deed, |id| HubReader { of: (hub, id) }).await {

@@ -35,7 +35,7 @@ pub(super) struct Payees {
     pub are_allowed: bool,
     /// What desks' `payee` has given, by name, and then the root's. Version 0.6 gave both the first.
     #[map(name = "payees")]
-    of_desks: Map<String, Ref<Teller>>,
+    pub of_desks: Map<String, Ref<Teller>>,
     #[map(name = "own_payees")]
     of_root: Map<String, Ref<Teller>>,
     /// The gift IDs of what desks have given, in any history, since paying by name last stopped.
@@ -108,8 +108,7 @@ pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>
             let rank = if desk.is_some() { Rank::Payee } else { Rank::Plain };
             let teller = escrow.new_teller(this, name.to_owned(), Accounts(Vec::new()), rank)?;
             if desk.is_some() {
-                escrow.payees.gifts.insert(&party::id_of(teller), &());
-                escrow.log(&Act::Payee(party::id_of(teller)));
+                escrow.note_payee(teller);
             }
             escrow.payees.given_by(desk).insert(name, &teller);
             Ok(teller)
@@ -118,6 +117,11 @@ pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>
 }
 
 impl Escrow {
+    pub(super) fn note_payee(&mut self, teller: Ref<Teller>) {
+        self.payees.gifts.insert(&party::id_of(teller), &());
+        self.log(&Act::Payee(party::id_of(teller)));
+    }
+
     /// Revokes the tellers that desks gave.
     pub(super) fn end_payees(&mut self, this: Ref<Self>) {
         for (_, teller) in Vec::from_iter(self.payees.of_desks.iter()) {

@@ -92,6 +92,25 @@ impl Escrow {
         })
     }
 
+    pub(super) fn draw_deed(&mut self, given: Ref) {
+        party::draw_deed::<Desk>(self, given, |_| Some(Kind::Desk));
+        party::draw_deed::<EscrowReader>(self, given, |_| Some(Kind::EscrowReader));
+        let teller = given.cast::<Teller>();
+        if !teller.is_own() || Ref::deed::<Deed>(teller).is_some() {
+            return;
+        }
+        let (ledger, debit) = teller.read(|it| (it.ledger.clone(), it.debit.clone()));
+        let rank = if self.payees.of_desks.get(&ledger) == Some(teller) {
+            self.note_payee(teller);
+            Rank::Payee
+        } else if self.home_tellers.contains(&teller.fingerprint()) {
+            Rank::Home
+        } else {
+            Rank::Plain
+        };
+        party::draw_deed::<Teller>(self, given, |_| Some(Kind::Teller { ledger, debit, rank }));
+    }
+
     pub(super) fn is_live(&self, teller: Ref<Teller>) -> bool {
         teller.is_own()
             && !(self.recovery.has_revoked() && self.party().read(|party| party.has_revoked(teller)))

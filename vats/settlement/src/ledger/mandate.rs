@@ -255,8 +255,7 @@ impl Ledger {
         let mandate = *grant.mandate.get_or_insert_with(|| {
             let mandate = Mandate { ledger: this, name: Some(name.clone()) };
             let kind = Kind::Mandate { name: name.clone(), generation: grant.generation };
-            // Until it is sure, a revocation may yet come back that ends this reference and leaves its generation.
-            if self.is_sure() { party::give(self, mandate, kind) } else { Ref::new(mandate) }
+            party::give(self, mandate, kind)
         });
         self.change_mandate(&name, &grant);
         Ok(mandate)
@@ -294,6 +293,8 @@ impl Ledger {
             self.mandates.grants.get(name).and_then(|it| it.mandate).filter(|it| Some(*it) != grant.mandate)
         {
             self.mandates.revoked.insert(&earlier.cast::<Any>(), &Some(name.to_owned()));
+            // A revocation that comes back from the log may end this reference and leave its generation.
+            party::revoke_if_late(self, earlier);
             earlier.revoke();
         }
         self.mandates.grants.insert(name, grant);

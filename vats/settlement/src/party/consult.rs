@@ -117,6 +117,7 @@ pub(crate) fn trust_operator<R: Role>(role: &mut R, is_gone: bool) {
             party.become_sure();
         }
     });
+    super::gifts::begin_coming_era(role);
     role.review();
     role.wake();
 }
@@ -417,7 +418,8 @@ impl Turn {
         if ties.is_empty() {
             this.read(|role| {
                 let lack = role.unrecoverable();
-                party.update(|party| party.end_resuming(lack))
+                party.update(|party| party.end_resuming(lack));
+                super::gifts::begin_coming_era(role);
             });
             this.update(R::review);
             return Ok(());

@@ -27,6 +27,9 @@ pub struct Deed {
     pub(crate) id: u64,
     era: u64,
     pub(crate) kind: Kind,
+    /// A second ID, of an object from before version 0.8. Its first is its fingerprint, which that version may use again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    mark: Option<u64>,
 }
 
 #[record]
@@ -50,20 +53,40 @@ pub(crate) enum Rank {
 }
 
 pub(crate) fn new_deed(role: &impl Role, kind: Kind) -> Deed {
-    Deed { id: random(), era: era(role), kind }
+    Deed { id: random(), era: era(role), kind, mark: None }
+}
+
+/// Answers the kernel's `draw_deed`, if that is a `T` from before version 0.8. It keeps its ID, which a backup knows it by.
+pub(crate) fn draw_deed<T: Object>(role: &impl Role, given: Ref, kind: impl FnOnce(Ref<T>) -> Option<Kind>) {
+    let given = Some(given.cast::<T>()).filter(|it| it.is_own() && Ref::deed::<Deed>(*it).is_none());
+    if let Some((given, kind)) = given.and_then(|it| Some((it, kind(it)?))) {
+        let deed = Deed { id: given.fingerprint(), era: era(role), kind, mark: Some(random()) };
+        Ref::give_deed(given, &deed);
+    }
 }
 
 pub(crate) fn give<T: Object>(role: &impl Role, object: T, kind: Kind) -> Ref<T> {
     Ref::with_deed(object, &new_deed(role, kind))
 }
 
-/// It begins one if there is none.
+/// It begins one if there is none. What a party gives before it is sure has an era of its own, which begins when it is.
 pub(crate) fn era(role: &impl Role) -> u64 {
+    if !role.is_sure() {
+        return role.party().update(Party::coming_era);
+    }
     role.party().read(|party| party.eras.last().copied()).unwrap_or_else(|| {
         let era = random();
         act(role, Gift::EraBegun(era));
         era
     })
+}
+
+/// Once the party is sure, so after any end of eras, and after all that was revoked meanwhile.
+pub(super) fn begin_coming_era(role: &impl Role) {
+    if role.party().read(|party| party.coming_era.is_some() && party.is_sure()) {
+        let coming = role.party().update(|party| party.coming_era.take());
+        coming.filter(|it| it.0 == incarnation()).inspect(|it| act(role, Gift::EraBegun(it.1)));
+    }
 }
 
 /// For a recovery that goes on without a part of the log. This one's log will replace that.
@@ -87,7 +110,16 @@ pub(crate) fn id_of<T: Object>(given: Ref<T>) -> u64 {
 pub(crate) fn take_back<T: Object>(role: &impl Role, given: Ref<T>) {
     if given.is_own() {
         revoke_id(role, id_of(given));
+        Ref::deed::<Deed>(given).and_then(|it| it.mark).inspect(|mark| revoke_id(role, *mark));
         given.revoke();
+    }
+}
+
+/// For an object that the log ends as it is replayed. The log does not name one that is younger than the restore.
+pub(crate) fn revoke_if_late<T: Object>(role: &impl Role, given: Ref<T>) {
+    let coming = role.party().read(|party| party.coming_era);
+    if let Some(deed) = Ref::deed::<Deed>(given).filter(|it| Some((incarnation(), it.era)) == coming) {
+        revoke_id(role, deed.id);
     }
 }
 
@@ -106,7 +138,7 @@ pub(crate) async fn revive<R: Role>(
     while let Some(sure) = party.update(Party::when_sure) {
         sure.await?;
     }
-    if party.read(|party| party.revoked.contains(&deed.id)) {
+    if party.read(|party| [Some(deed.id), deed.mark].iter().flatten().any(|id| party.revoked.contains(id))) {
         return Ok(None);
     }
     ensure!(
@@ -128,6 +160,12 @@ impl Party {
             Gift::EraBegun(era) => self.eras.push(*era),
             Gift::ErasEnded => self.eras.clear(),
         }
+    }
+
+    /// That of another history may have begun there, before revocations that this one skips.
+    fn coming_era(&mut self) -> u64 {
+        self.coming_era.take_if(|(history, _)| *history != incarnation());
+        self.coming_era.get_or_insert_with(|| (incarnation(), random())).1
     }
 
     fn when_sure(&mut self) -> Option<Promise<()>> {

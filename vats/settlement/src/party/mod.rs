@@ -16,7 +16,9 @@ mod waits;
 
 pub(crate) use consult::{Turn, consult_anew, enrol, notice, record_again, roll, take_turn, trust_operator};
 pub use gifts::Deed;
-pub(crate) use gifts::{Gift, Kind, Rank, era, give, id_of, new_deed, revive, revoke_id, take_back};
+pub(crate) use gifts::{
+    Gift, Kind, Rank, draw_deed, era, give, id_of, new_deed, revive, revoke_id, revoke_if_late, take_back,
+};
 pub(crate) use log::{await_log, recorded};
 pub use notes::Notes;
 pub(crate) use notes::{Note, drop_notes, note, notes};
@@ -177,6 +179,9 @@ pub struct Party {
     /// Those whose deeds it honours. New deeds name the last.
     #[serde(default, rename = "eras", skip_serializing_if = "Vec::is_empty")]
     eras: Vec<u64>,
+    /// That of what it gives until it is sure, with the history in which it does.
+    #[serde(default, rename = "coming_era", skip_serializing_if = "Option::is_none")]
+    coming_era: Option<(u64, u64)>,
     /// For those who wait until it is sure.
     #[serde(default, rename = "sureness", skip_serializing_if = "Option::is_none")]
     sureness: Option<(Promise<()>, Resolver<()>)>,

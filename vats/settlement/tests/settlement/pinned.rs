@@ -249,3 +249,55 @@ fn no_mandate_comes_back_while_the_directory_is_away_or_once_its_log_was_skipped
         assert_eq!(live(), [false, !is_skipped]);
     }
 }
+
+#[test]
+fn what_a_party_gave_before_its_operators_word_outlasts_the_next_restore_unless_it_was_revoked() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (escrow, ledger) = (market.escrow, market.ledgers[0]);
+    let backups = back_up(&world, &[market.hub, market.banks[0]]);
+    // So that neither can give the new directory its log.
+    [market.hub, market.banks[0]].into_iter().for_each(|kernel| world.cut(kernel, market.home));
+    world.wipe(market.home);
+    world.deploy::<Directory>(market.home, "directory", directory::run, ());
+    restore(&world, &backups);
+    world.heal();
+    world.advance(4 * A_WHILE);
+    assert!(!ledger.recovery().wait().unwrap().open);
+    let [kept, revoked] = ["kept", "revoked"].map(|name| market.new_mandate(name));
+    let teller = market.new_teller();
+    ledger.revoke_mandate("revoked").wait().unwrap();
+    ledger.renew_mandate("revoked").wait().unwrap();
+    ledger.open_without("directory").wait().unwrap();
+    escrow.open_without("directory").wait().unwrap();
+    world.advance(4 * A_WHILE);
+    restore(&world, &backups);
+    assert_eq!([kept, revoked].map(|it| world.remote(it).address().wait().is_ok()), [true, false]);
+    assert!(market.pays("x", teller, 1));
+}
+
+#[test]
+fn what_0_7_gave_after_the_backup_comes_back_if_its_vat_was_upgraded_before_the_loss() {
+    for is_upgraded in [true, false] {
+        let world = sandboxed();
+        let market = Enrolled::of(Market::new(&world, ESCROW_0_7, LEDGER_0_7));
+        let upgrade = || {
+            world.upgrade(market.hub, "escrow", vatkeep_vats::ESCROW, ()).unwrap();
+            world.upgrade(market.banks[0], "ledger", vatkeep_vats::LEDGER, ()).unwrap();
+            world.advance(4 * A_WHILE);
+        };
+        let backups = back_up(&world, &[market.hub, market.banks[0]]);
+        let [revoked, kept] = [(); 2].map(|()| market.new_teller());
+        let mandates = ["revoked", "kept"].map(|name| market.new_mandate(name));
+        let desk = world.remote(market.escrow.desk().wait().unwrap());
+        is_upgraded.then(upgrade);
+        desk.pin();
+        market.escrow.revoke_teller(revoked).wait().unwrap();
+        market.ledgers[0].revoke_mandate("revoked").wait().unwrap();
+        restore(&world, &backups);
+        upgrade();
+        assert!(!market.pays("a", revoked, 1) && !market.pays("theft", kept, 2));
+        assert_eq!([market.pays("b", kept, 1), desk.status("b").wait().is_ok()], [is_upgraded; 2]);
+        assert_eq!(mandates.map(|it| world.remote(it).address().wait().is_ok()), [false, is_upgraded]);
+    }
+}

@@ -32,6 +32,11 @@ impl EscrowAgent {
         party::revive(root, &deed, |escrow| escrow.give_again(root, &deed).map(Some)).await
     }
 
+    /// For the kernel.
+    pub fn draw_deed(&self, given: Ref) -> Result<()> {
+        vatkeep_sdk::check_is_kernel().map(|()| self.escrow.update(|escrow| escrow.draw_deed(given)))
+    }
+
     /// Tells the ledger that is connected as `own_name` which ledger has another name.
     pub fn address_of(&self, name: String, own_name: String, identity: u64) -> Result<Option<String>> {
         let ledger = caller();

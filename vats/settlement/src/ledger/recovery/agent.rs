@@ -40,6 +40,19 @@ impl LedgerAgent {
         .await
     }
 
+    /// For the kernel.
+    pub fn draw_deed(&self, given: Ref) -> Result<()> {
+        vatkeep_sdk::check_is_kernel()?;
+        self.ledger.read(|ledger| {
+            party::draw_deed::<LedgerReader>(ledger, given, |_| Some(Kind::LedgerReader));
+            party::draw_deed(ledger, given, |mandate| {
+                let (name, generation) = ledger.mandates.recognise(self.ledger, mandate).ok()?;
+                Some(Kind::Mandate { name, generation })
+            });
+        });
+        Ok(())
+    }
+
     /// Whether it has pruned a try after this one.
     pub fn has_pruned(&self, name: String, after: u64) -> Result<bool> {
         self.serve(name, None, |ledger, _, connection| {
