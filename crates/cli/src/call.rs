@@ -44,7 +44,7 @@ impl Arguments {
 }
 
 /// A reference, and how to reach its kernel.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Target {
     /// A capability URL; or, for the kernel in --dir, a token or a vat's name. - is stdin
     target: String,
@@ -60,6 +60,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// Another reference of the same kernel.
+    pub fn beside(&self, target: &str) -> Self {
+        Self { target: target.to_owned(), ..self.clone() }
+    }
+
     /// `key` is one that the user has given, which may have been used before.
     pub async fn open(&self, global: &Global, key: Option<&str>) -> Result<(Client, Ref, Address)> {
         let text = files::secret(&self.target)?;

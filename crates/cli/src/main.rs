@@ -93,6 +93,8 @@ enum Command {
     Call(call::Call),
     /// Look up the outcome of a call or a promise
     Outcome(call::Outcome),
+    /// Open a ledger's accounts with their own balances, and set their aliases, from a CSV file
+    Load(bank::Load),
     /// Pay each row of a CSV file from one account of a bank
     Payroll(bank::Payroll),
     /// Print the statement of one account of a bank, as CSV
@@ -289,6 +291,7 @@ impl Command {
             }
             Self::Call(call) => call.run(global).await?,
             Self::Outcome(outcome) => outcome.run(global).await?,
+            Self::Load(load) => load.run(global).await?,
             Self::Payroll(payroll) => payroll.run(global).await?,
             Self::Statement(statement) => statement.run(global).await?.into(),
             Self::Worker(verb) => verb.run(global).await?.into(),

@@ -58,6 +58,13 @@ impl Money {
     }
 
     pub fn parse(&self, cell: &str) -> Result<i64> {
+        let amount = self.parse_balance(cell)?;
+        ensure!(amount > 0, "the amount `{cell}` is zero");
+        Ok(amount)
+    }
+
+    /// It may be zero.
+    pub fn parse_balance(&self, cell: &str) -> Result<i64> {
         let symbol = Currency::from_code(self.currency()).map(|it| it.symbol().symbol).unwrap_or_default();
         let bare = |text, sign| {
             str::strip_prefix(text, sign).or(str::strip_suffix(text, sign)).unwrap_or(text).trim()
@@ -82,7 +89,7 @@ impl Money {
             self.decimals
         );
         let amount = format!("0{whole}{fraction:0<width$}", width = self.decimals).parse().ok();
-        amount.filter(|it| *it > 0).with_context(|| format!("the amount `{cell}` is zero, or too large"))
+        amount.with_context(|| format!("the amount `{cell}` is too large"))
     }
 
     /// Whether either decimal mark that is allowed makes it an amount.

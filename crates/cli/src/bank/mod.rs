@@ -1,17 +1,20 @@
-//! A bank's commands: paying a file, exporting a statement, and the worker that calls its own systems.
+//! A bank's commands: loading accounts, paying a file, exporting a statement, and the worker that calls its own systems.
 
 mod amount;
 mod cells;
 mod events;
 pub mod example;
 mod keys;
+mod load;
 mod payroll;
 mod sheet;
 mod statement;
+mod table;
 mod worker;
 
 use std::time::Duration;
 
+pub use load::Load;
 pub use payroll::Payroll;
 use serde::Deserialize;
 pub use statement::Statement;

@@ -164,3 +164,58 @@ async fn another_account_pays_no_row_that_was_refunded_or_whose_alias_has_moved(
         assert_eq!(south.call(format_args!("ledger balance {account}")).await["balance"], balance);
     }
 }
+
+#[tokio::test]
+async fn accounts_and_aliases_are_loaded_once_and_no_customer_is_in_the_record_of_actions() {
+    let mut shop = Workshop::new();
+    let at = shop.init("bank").await;
+    let _kernel = shop.run(&at).await;
+    let ledger = at.ok(r#"vat deploy ledger example:ledger '"EUR"'"#).await;
+    at.ok(format_args!("vat deploy bank example:bank '{}'", json!({ "$ref": ledger.trim() }))).await;
+    at.ok(r#"vat deploy other example:ledger '"EUR"'"#).await;
+    let load = async |text: &str| {
+        at.put("accounts.csv", text);
+        let ran = at.run("load ledger accounts.csv --bank bank --yes").await;
+        (ran.code == Some(0), ran.out)
+    };
+    let total = async || at.call("ledger summary").await["total"].to_string();
+
+    let bad = "account,balance,alias,name\n1,5,Jo Ann,Jo\n1,6,,\n2,-1,,\n3,7,joann,Joann\n4,1,al,\n5,1,4.9E+11,Al\n6,1,cy,Cy Coo";
+    let (is_loaded, printed) = load(bad).await;
+    let lines = Vec::from_iter(printed.lines().map(|it| it.split(':').next().unwrap()));
+    assert_eq!(
+        lines,
+        ["line 3", "line 4", "line 5", "line 6", "line 7", "line 8", "Loaded 0 of 7."],
+        "{printed}"
+    );
+    assert_eq!((is_loaded, total().await), (false, "0".to_owned()));
+
+    let rows = (1..=2500).map(|it| format!("{it};{},50;secret{it};Secret {it}\r\n", it - 1));
+    let file = format!(
+        "Account;Balance;Alias;Name\r\n9000;;secret;Secret\r\n{}9000;0;;\r\n",
+        String::from_iter(rows)
+    );
+    for _ in 0..2 {
+        assert_eq!(load(&file).await, (true, "Loaded 2502 of 2502.".to_owned()));
+        assert_eq!(total().await, "312500000");
+    }
+    assert_eq!(at.call("ledger balance 2500").await["balance"], 249_950);
+    let elsewhere = at.run("load other accounts.csv --bank bank --yes").await;
+    assert!(elsewhere.err.contains("that bank's ledger is"), "{}", elsewhere.err);
+
+    let later = "account,balance,alias,name\n1,9,new,New\n7777,,none,None\n2,,second,Two\n3,,SECRET4,Three\n8888,1,,\n";
+    let printed = "line 2: account 1 was open already, and keeps its balance of 0.50 EUR; to set its alias all the same, leave its `balance` empty\n\
+        line 3: account 7777 is not open; give its `balance`\n\
+        line 5: `SECRET4`, or an alias that looks like it, leads to another account; remove that first\n\
+        Loaded 2 of 5.";
+    assert_eq!(load(later).await, (false, printed.to_owned()));
+    for (alias, is_taken) in [("second", true), ("secret2500", true), ("new", false)] {
+        let row = json!([{ "alias": alias, "account": 5, "name": "Secret" }]);
+        assert_eq!(at.run(format_args!("call bank set_aliases '{row}'")).await.code != Some(0), is_taken);
+    }
+
+    at.ok(r#"call bank remove_aliases '["secret1"]'"#).await;
+    let record = at.ok("action export").await;
+    assert!(record.contains("bank.remove_aliases [10 private bytes]") && record.contains("[8888,100]"));
+    assert!(record.contains("failed: Threw") && !record.to_lowercase().contains("secret"));
+}

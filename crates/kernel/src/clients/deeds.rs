@@ -14,6 +14,9 @@ use crate::{
     without_secrets,
 };
 
+/// It follows who made an open call, if that has private arguments.
+const PRIVATE: &str = " (private)";
+
 #[derive(Default)]
 pub(super) struct Deeds {
     /// Who made each request of an operator's that has yet to be served.
@@ -105,10 +108,12 @@ impl ClientStep<'_> {
             Way::Vat(vat, object) if self.vats[vat].row.root == object => self.vats[vat].row.name.clone(),
             _ => UrlId::of(url).to_string(),
         };
-        let what = format!("call {}: {target}.{}", result.0, describe_call(call));
+        let is_private = matches!(way, Way::Vat(vat, _) if self.routines.is_private(self.vats[vat].row.root, &call.method));
+        let what = format!("call {}: {target}.{}", result.0, describe_call(call, is_private));
         let by = operator.unwrap_or_else(|| holder_of(url));
-        self.clients.deeds.watched.insert(result, by.clone());
-        self.mail.kernel.push_back(ToKernel::Watch(result, Some(by.as_str().into())));
+        let watched = format!("{by}{}", if is_private { PRIVATE } else { "" });
+        self.mail.kernel.push_back(ToKernel::Watch(result, Some(watched.as_str().into())));
+        self.clients.deeds.watched.insert(result, watched);
         self.post_deed(Deed { by, what });
     }
 
@@ -119,8 +124,11 @@ impl ClientStep<'_> {
         }
         self.mail.kernel.push_back(ToKernel::Watch(result, None));
         if let Some((by, error)) = self.clients.deeds.watched.remove(&result).zip(failure) {
-            let what = format!("call {} failed: {}", result.0, without_secrets(&error.to_string(), ""));
-            self.post_deed(Deed { by, what });
+            let (by, why) = match by.strip_suffix(PRIVATE) {
+                Some(by) => (by.to_owned(), format!("{:?}", error.code)),
+                None => (by, without_secrets(&error.to_string(), "")),
+            };
+            self.post_deed(Deed { by, what: format!("call {} failed: {why}", result.0) });
         }
     }
 

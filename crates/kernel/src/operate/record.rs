@@ -54,8 +54,13 @@ pub(crate) fn describe_arguments(args: &Message) -> String {
     }
 }
 
-pub(crate) fn describe_call(call: &Call) -> String {
-    format!("{} {}", without_secrets(&call.method, ""), describe_arguments(&call.args))
+/// Private arguments have no hash either, since a short one could be found by trying.
+pub(crate) fn describe_call(call: &Call, is_private: bool) -> String {
+    let args = match is_private {
+        true => format!("[{} private bytes]", call.args.body.len()),
+        false => describe_arguments(&call.args),
+    };
+    format!("{} {args}", without_secrets(&call.method, ""))
 }
 
 impl Operator {

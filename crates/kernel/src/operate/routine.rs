@@ -1,7 +1,7 @@
 //! Which calls on a vat's root are routine, and so are left out of the record of actions.
 //!
 //! A module lists its payments and its reads in the name of an export, and every other call is recorded, however many there
-//! are. It also lists the methods that are safe to repeat.
+//! are. It also lists the methods that are safe to repeat, and those whose arguments are private.
 
 use smol_str::SmolStr;
 
@@ -12,6 +12,8 @@ use crate::{Lookup, state::ObjectId};
 const MARK: &[u8] = b"vatkeep_routine:";
 /// Among the reads, it begins the name of a method that is safe to repeat.
 const REPEATABLE: char = '+';
+/// Among the payments, it begins the name of a method whose arguments are not recorded.
+const PRIVATE: char = '-';
 
 struct Routine {
     payments: Vec<SmolStr>,
@@ -42,6 +44,13 @@ impl Routines {
     /// Whether this method, at any object of the vat with this root, finds its own first try.
     pub fn is_repeatable(&self, root: ObjectId, method: &str) -> bool {
         self.0.get(&root).is_some_and(|it| lists(&it.repeatable, method))
+    }
+
+    /// Whether the record must not show this method's arguments, at any object of the vat with this root.
+    pub fn is_private(&self, root: ObjectId, method: &str) -> bool {
+        self.0
+            .get(&root)
+            .is_some_and(|it| it.payments.iter().any(|name| name.strip_prefix(PRIVATE) == Some(method)))
     }
 }
 

@@ -16,9 +16,10 @@ impl VatStep<'_> {
             && !call.method.is_empty()
             && self.routines.is_notable(root, &call.method)
         {
+            let is_private = self.routines.is_private(root, &call.method);
             self.mail.kernel.push_back(ToKernel::Deed(Box::new(Deed {
                 by: by(self),
-                what: format!("call: {}.{}", self.vats[vat].row.name, describe_call(call)),
+                what: format!("call: {}.{}", self.vats[vat].row.name, describe_call(call, is_private)),
             })));
         }
     }

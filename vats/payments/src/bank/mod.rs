@@ -566,6 +566,10 @@ impl Bank {
         Ok(answer(THE_LEDGER, PATIENCE, summary).await?.currency)
     }
 
+    pub async fn ledger_address(this: Ref<Self>) -> Result<String> {
+        answer(THE_LEDGER, PATIENCE, this.read(|bank| bank.place.party).call("address", ())).await
+    }
+
     /// The notices after a cursor. If there are none, it waits a while for one.
     pub async fn follow(this: Ref<Self>, after: Option<String>, limit: Option<usize>) -> Result<NoticePage> {
         let page = notices::follow(this.read(|bank| bank.notices), after.as_deref(), limit).await?;

@@ -200,3 +200,22 @@ fn a_cursor_from_before_a_prune_is_refused() {
         assert_eq!(bank.follow(cursor, None).wait().unwrap().rows.len(), 1);
     }
 }
+
+#[test]
+fn listed_accounts_keep_their_first_balances_through_a_repeat_and_a_restore() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (ledger, backups) = (scheme.ledgers[0], scheme.back_up(NORTH));
+    let open = |rows: &[(u64, Option<i64>)]| ledger.open_listed(rows.to_vec()).wait();
+    assert!(open(&[(7, Some(5)), (8, Some(-1))]).is_err());
+    let rows = [(7, Some(70)), (9, Some(0)), (1, Some(5)), (2, None), (8, None)];
+    let others = vec![(1, Some(OPENING)), (8, None)];
+    assert_eq!(open(&rows), Ok(others.clone()));
+    let opened = scheme.banks[0].statement(7, None, None, None).wait().unwrap().rows;
+    world.advance(HOUR);
+    scheme.restore(&backups);
+    let again = scheme.banks[0].statement(7, None, None, None).wait().unwrap().rows;
+    assert_eq!((again[0].amount, again), (70, opened));
+    assert_eq!(open(&rows), Ok(others));
+    assert_eq!(ledger.summary().wait().unwrap().total, i128::from(3 * OPENING + 70));
+}

@@ -271,6 +271,55 @@ impl Ledger {
         recorded(this).await.map(|()| opened)
     }
 
+    /// Opens each account that has a balance here, unless it is open. Returns those that now differ from their rows, each with its
+    /// balance, or with none if it is not open.
+    pub async fn open_listed(
+        this: Ref<Self>,
+        rows: Vec<(u64, Option<i64>)>,
+    ) -> Result<Vec<(u64, Option<i64>)>> {
+        party::await_log(this).await;
+        let others = this.update(|ledger| ledger.open_listed_and_log(&rows))?;
+        tail!(Self::give_once_recorded(this, others))
+    }
+
+    async fn give_once_recorded(
+        this: Ref<Self>,
+        others: Vec<(u64, Option<i64>)>,
+    ) -> Result<Vec<(u64, Option<i64>)>> {
+        recorded(this).await.map(|()| others)
+    }
+
+    fn open_listed_and_log(&mut self, rows: &[(u64, Option<i64>)]) -> Result<Vec<(u64, Option<i64>)>> {
+        ensure!(
+            rows.len() as u64 <= MAX_OPENED_AT_ONCE,
+            "open at most {MAX_OPENED_AT_ONCE} accounts in one call"
+        );
+        for (place, &(account, balance)) in rows.iter().enumerate() {
+            ensure!(balance.unwrap_or(0) >= 0, "row {place}: an opening balance cannot be negative");
+            ensure!(account < u64::MAX, "row {place}: account numbers must be below 2^64 - 1");
+        }
+        self.check_has_log()?;
+        lines::declare_lines(rows.len() as u64);
+        self.accounts.prefetch(rows.iter().map(|row| row.0));
+        let (mut opened, mut others) = (Vec::new(), Vec::new());
+        for &(account, given) in rows {
+            match given {
+                Some(balance) if self.open_range(account..account + 1, balance, false, None) > 0 => {
+                    opened.push((account, balance))
+                }
+                _ => others.push((account, given)),
+            }
+        }
+        if !opened.is_empty() {
+            self.log(&Act::OpenListed(opened, self.line_time()));
+        }
+        let differing = others.into_iter().filter_map(|(account, given)| {
+            let held = self.accounts.get(&account).map(|it| it.show(account).balance);
+            (held.is_none() || given.is_some_and(|given| held != Some(given))).then_some((account, held))
+        });
+        Ok(differing.collect())
+    }
+
     fn open_and_log(&mut self, first: u64, count: u64, balance: i64, unlimited: Option<bool>) -> Result<u64> {
         ensure!(count <= MAX_OPENED_AT_ONCE, "open at most {MAX_OPENED_AT_ONCE} accounts in one call");
         ensure!(balance >= 0, "an opening balance cannot be negative");

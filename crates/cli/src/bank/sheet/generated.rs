@@ -2,7 +2,10 @@
 
 use fastrand::Rng;
 
-use super::{super::amount::tests::money, *};
+use super::{
+    super::{amount::tests::money, table::SEPARATORS},
+    *,
+};
 
 const SEEDS: u64 = 3000;
 const EXTRAS: [&str; 4] = ["team", "cost centre", "tax", "note"];

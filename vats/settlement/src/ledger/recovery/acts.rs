@@ -71,6 +71,8 @@ pub(crate) enum Act {
     Unsure(Time, Time),
     /// An escrow's address, and the name and generation of the mandate that it may fetch.
     Share(String, (String, u32)),
+    /// Accounts with their own balances.
+    OpenListed(Vec<(u64, i64)>, Time),
 }
 
 impl From<Note> for Act {
@@ -152,6 +154,12 @@ impl Ledger {
                     self.party().update(|party| party.note_row_of_0_6(last));
                 }
                 return Ok(count as usize);
+            }
+            Act::OpenListed(accounts, at) => {
+                for &(account, balance) in &accounts {
+                    self.open_range(account..account + 1, balance, false, Some(at));
+                }
+                return Ok(accounts.len());
             }
             Act::Mandate(name, state) => {
                 self.restore_mandate(&name, state);
