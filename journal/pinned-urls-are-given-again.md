@@ -44,7 +44,7 @@ A restore drops an era that has yet to begin, since it may have begun in the los
 
 **An arbiter's parties.** An arbiter has no log, and a repeated `open` of an adopted deal used to displace its parties, so a deed would have revived a displaced one. Now a party belongs to one settlement for good, and a repeat gives more parties.
 The only way to be displaced is that the escrow drops the settlement, so the escrow is the log. That needed one more rule: an interrupted opening that is repeated with other amounts gets a new settlement ID. Otherwise the party of a refused try,
-whose refusal a restore had lost, could have released other legs. The tries of a deal that a version before 0.6 first opened share one ID, so their parties come back only with a backup that has the deal.
+whose refusal a restore had lost, could have released other legs. The tries of a deal that a version before 0.6 first opened share one ID, so their deeds also have the escrow's time of submission.
 
 **What 0.7 gave out.** No vat has an index of its gifts, but the kernel has one of its pins. So when a vat first can revive, the kernel reads its URLs once and calls `draw_deed` with each pinned object, and it does so at any later pin of an object with no deed.
 The deed keeps the fingerprint as its ID, by which a backup's twin is revoked. It has a random second one, since 0.7 may use a fingerprint again and then logs that it is not revoked.

@@ -204,9 +204,9 @@ impl Arbiter {
             tail!(Self::finish_opening(this, id, open, status));
         }
         if matches!(taken, Ok(Some(_))) && !is_refused() {
-            let deed = |is_buyer| Deed::new(&id, &open.deal, attempt, is_buyer);
-            let buyer = Ref::with_deed(Buyer { arbiter: this, id: id.clone(), attempt }, &deed(true));
-            let seller = Ref::with_deed(Seller { arbiter: this, id: id.clone(), attempt }, &deed(false));
+            let [buyers, sellers] = Deed::draw(this, &id, &open.deal, attempt).await;
+            let buyer = Ref::with_deed(Buyer { arbiter: this, id: id.clone(), attempt }, &buyers);
+            let seller = Ref::with_deed(Seller { arbiter: this, id: id.clone(), attempt }, &sellers);
             let (parties, resolver) = Promise::open();
             resolver.fulfil(Parties { buyer, seller, expires: open.deal.expires });
             return Ok(parties);
@@ -289,8 +289,18 @@ impl Arbiter {
 
     /// In place of any other deal with this ID, which the escrow must have refused.
     fn take_back(&mut self, id: &str, status: &Status, expires: Time) {
-        self.deals.get(id).inspect(|it| _ = it.resolver.reject("the escrow refused the deal"));
-        let (when, resolver) = Promise::open_for(Duration::from_millis(expires.0.saturating_sub(now().0)));
+        let (when, resolver, expires) = match self.deals.get(id) {
+            // The escrow may have asked for this one already.
+            Some(Open { when: Some(when), resolver, deal, .. }) if deal.settlement == status.id => {
+                (when, resolver, deal.expires)
+            }
+            earlier => {
+                earlier.inspect(|it| _ = it.resolver.reject("the escrow refused the deal"));
+                let (when, resolver) =
+                    Promise::open_for(Duration::from_millis(expires.0.saturating_sub(now().0)));
+                (when, resolver, expires)
+            }
+        };
         let (outcome, answer) = Promise::open();
         answer.fulfil(status.clone());
         let deal = Deal { settlement: status.id.clone(), expires, verdict: None };

@@ -4,7 +4,7 @@
 //! has dropped that. So the escrow knows whether it is in force.
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{DeskCalls, Outcome, earlier_deal_name};
+use vatkeep_settlement::{DeskCalls, Outcome, earlier_deal_name, escrow::Evidence};
 
 use crate::{Arbiter, Buyer, Deal, Seller, check_is_dropped};
 
@@ -12,23 +12,28 @@ use crate::{Arbiter, Buyer, Deal, Seller, check_is_dropped};
 const SLOWEST_LOOK: u32 = 9;
 
 #[record]
+#[derive(Clone)]
 pub struct Deed {
     id: String,
     settlement: String,
     expires: Time,
     attempt: u64,
     is_buyer: bool,
+    /// All tries of a deal that a version before 0.6 first opened have one ID, so the escrow tells them apart by this.
+    submitted: Option<Time>,
 }
 
 impl Deed {
-    pub fn new(id: &str, deal: &Deal, attempt: u64, is_buyer: bool) -> Self {
-        Self {
-            id: id.to_owned(),
-            settlement: deal.settlement.clone(),
-            expires: deal.expires,
-            attempt,
-            is_buyer,
+    /// The buyer's and the seller's.
+    pub async fn draw(arbiter: Ref<Arbiter>, id: &str, deal: &Deal, attempt: u64) -> [Self; 2] {
+        let (id, settlement, mut submitted) = (id.to_owned(), deal.settlement.clone(), None);
+        if earlier_deal_name(&settlement).is_some() {
+            let evidence = arbiter.read(|it| it.escrow.evidence(&settlement, None)).await.ok().flatten();
+            let is_in_force = arbiter.read(|it| it.find_attempt(&id, attempt).is_ok());
+            submitted = evidence.filter(|_| is_in_force).and_then(|it| it.submitted);
         }
+        let buyer = Self { id, settlement, expires: deal.expires, attempt, is_buyer: true, submitted };
+        [buyer.clone(), Self { is_buyer: false, ..buyer }]
     }
 }
 
@@ -49,48 +54,58 @@ impl Reviver {
     }
 
     /// For a party from before version 0.8, unless it has been displaced.
-    pub fn draw_deed(&self, given: Ref) -> Result<()> {
+    pub async fn draw_deed(this: Ref<Self>, given: Ref) -> Result<()> {
         vatkeep_sdk::check_is_kernel()?;
-        let deed = |(id, attempt): (String, u64), is_buyer| {
-            let open = self.arbiter.read(|it| it.find_attempt(&id, attempt))?;
-            Ok::<_, Error>(Deed::new(&id, &open.deal, attempt, is_buyer))
+        let (arbiter, buyer, seller) =
+            (this.read(|it| it.arbiter), given.cast::<Buyer>(), given.cast::<Seller>());
+        let (id, attempt) = match (buyer.is_own(), seller.is_own()) {
+            (true, _) => buyer.read(|it| (it.id.clone(), it.attempt)),
+            (_, true) => seller.read(|it| (it.id.clone(), it.attempt)),
+            _ => return Ok(()),
         };
-        let (buyer, seller) = (given.cast::<Buyer>(), given.cast::<Seller>());
+        let deal = arbiter.read(|it| it.find_attempt(&id, attempt))?.deal;
+        let [buyers, sellers] = Deed::draw(arbiter, &id, &deal, attempt).await;
         if buyer.is_own() {
-            Ref::give_deed(buyer, &deed(buyer.read(|it| (it.id.clone(), it.attempt)), true)?);
-        } else if seller.is_own() {
-            Ref::give_deed(seller, &deed(seller.read(|it| (it.id.clone(), it.attempt)), false)?);
+            Ref::give_deed(buyer, &buyers)
+        } else {
+            Ref::give_deed(seller, &sellers)
         }
         Ok(())
     }
 
     /// It waits for its operator to `connect` a new desk, and for the escrow to recover and to fund or end the deal.
     async fn look(this: Ref<Self>, deed: Deed, looks: u32) -> Result<Option<Ref>> {
-        let arbiter = this.read(|it| it.arbiter);
+        let (arbiter, has_own_id) =
+            (this.read(|it| it.arbiter), earlier_deal_name(&deed.settlement).is_none());
         let find = || arbiter.read(|it| it.deals.get(&deed.id));
-        let is_known = || find().is_some_and(|it| it.deal.settlement == deed.settlement);
-        // All tries of a deal that a version before 0.6 first opened have one ID.
-        ensure!(
-            earlier_deal_name(&deed.settlement).is_none()
-                || find().is_some_and(|it| it.attempt == deed.attempt),
-            "the escrow cannot tell this try of the deal from another"
-        );
-        if !is_known() {
-            let (has_recovered, status) =
-                arbiter.read(|it| (it.escrow.has_recovered(), it.escrow.status(&deed.settlement)));
-            match (has_recovered.await, status.await) {
+        let find_own = || find().filter(|it| it.deal.settlement == deed.settlement);
+        let mut open = find_own().filter(|it| has_own_id || it.attempt == deed.attempt);
+        if open.is_none() {
+            let other = find().map(|it| it.attempt);
+            let (has_recovered, evidence) =
+                arbiter.read(|it| (it.escrow.has_recovered(), it.escrow.evidence(&deed.settlement, None)));
+            match (has_recovered.await, evidence.await) {
                 (Ok(true), Ok(None)) => bail!("the escrow has refused the deal, or pruned it"),
-                (_, Ok(Some(status))) if status.funded || status.outcome != Outcome::Pending => {
-                    let other = find().map(|it| it.attempt);
-                    let is_free = other.is_none() || check_is_dropped(arbiter, &deed.id).await.is_ok();
-                    if is_free && !is_known() && find().map(|it| it.attempt) == other {
-                        arbiter.update(|it| it.take_back(&deed.id, &status, deed.expires));
+                (_, Ok(Some(Evidence { status, submitted, .. })))
+                    if status.funded || status.outcome != Outcome::Pending =>
+                {
+                    ensure!(
+                        has_own_id || submitted.is_some() && submitted == deed.submitted,
+                        "the escrow has another try of the deal"
+                    );
+                    let is_free = match find_own() {
+                        Some(own) => own.is_refused(),
+                        None => other.is_none() || check_is_dropped(arbiter, &deed.id).await.is_ok(),
+                    };
+                    if find().map(|it| it.attempt) == other {
+                        is_free.then(|| arbiter.update(|it| it.take_back(&deed.id, &status, deed.expires)));
+                        open = find_own();
                     }
                 }
                 _ => {}
             }
         }
-        let Some(open) = find().filter(|_| is_known()) else {
+        let Some(open) = open else {
             ensure!(looks < SLOWEST_LOOK || !is_taken(arbiter, &deed).await, "another deal has its ID");
             sleep(Duration::from_millis(10 << looks)).await;
             tail!(Self::look(this, deed, SLOWEST_LOOK.min(looks + 1)))
