@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -83,6 +83,18 @@ impl Operator {
         let ((dir, config), output) = (global.kernel()?, global.output());
         global.trail.note_opening(&dir);
         Ok(Self { console: Console::here(&dir, output), dir, config, output, trail: global.trail.clone() })
+    }
+
+    /// For a kernel that this command has started itself.
+    pub fn at(path: &Path, global: &Global) -> Result<Self> {
+        let (dir, output) = (Dir::new(path), global.output());
+        Ok(Self {
+            console: Console::here(&dir, output),
+            config: dir.config()?,
+            dir,
+            output,
+            trail: Rc::default(),
+        })
     }
 
     /// For a command that must not run at two copies at once. Without the turn, it does not go on to the leader.

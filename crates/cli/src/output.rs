@@ -172,7 +172,7 @@ pub fn size(bytes: u64) -> String {
 }
 
 /// The flag of every command that cannot be undone.
-#[derive(clap::Args, Clone, Copy)]
+#[derive(clap::Args, Clone, Copy, Default)]
 pub struct Consent {
     /// Go ahead without asking
     #[arg(long)]

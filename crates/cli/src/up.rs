@@ -29,9 +29,12 @@ pub struct Up {
     /// Deploy an escrow on k0, ledgers on k1 and k2 and their directory on k3, and write their URLs to DIRECTORY/example.env
     #[arg(long)]
     example: bool,
-    /// Deploy a hub on k0, three banks on k1 to k3 and their directory on k4, and write their URLs to DIRECTORY/banks.env
+    /// Deploy a hub on k0, three banks on k1 to k3 and their directory on k4 from DIRECTORY/network.toml, and write their URLs to DIRECTORY/banks.env
     #[arg(long, conflicts_with_all = ["example", "kernels"])]
     banks: bool,
+    /// With --banks: how many hubs make the scheme. The others are on k5 and so on, and the banks send through them in turn
+    #[arg(long, requires = "banks", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
+    hubs: Option<u16>,
 }
 
 impl Up {
@@ -39,10 +42,16 @@ impl Up {
         let usual =
             if self.banks { bank::example::KERNELS } else { DIRECTORY_KERNEL + usize::from(self.example) };
         let stored = Network::kernels_in(&self.root)?;
-        let kernels = self.kernels.map(usize::from).or(stored).unwrap_or(usual);
+        let with_hubs = self.hubs.map(|hubs| usual + usize::from(hubs) - 1);
+        let kernels = self.kernels.map(usize::from).or(with_hubs).or(stored).unwrap_or(usual);
         // Earlier releases made it on three, and those still start.
         ensure!(!self.example || kernels >= KERNELS || stored.is_some(), "{TOO_FEW}");
-        ensure!(!self.banks || kernels == usual, "--banks needs a directory of its own");
+        ensure!(
+            !self.banks
+                || kernels == usual
+                || kernels > usual && (stored.is_none() || self.root.join("network.toml").exists()),
+            "--banks needs a directory of its own"
+        );
         let stop = shutdown()?;
         let options = Options::new(Program::this("run")?, kernels);
         let network =
@@ -83,10 +92,10 @@ impl Up {
         }
         let env = if self.banks { self.root.join("banks.env") } else { env };
         if self.banks {
-            files::write_secret(
-                &env,
-                &bank::example::install(network).await.context("cannot install the banks")?,
-            )?;
+            if !env.try_exists()? {
+                bank::example::install(network, global).await.context("cannot install the banks")?;
+            }
+            files::write_secret(&env, &bank::example::variables(network).await?)?;
         }
 
         let dir = |slot: Slot| self.root.join(network.dir(slot).file_name().unwrap_or_default());

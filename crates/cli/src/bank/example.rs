@@ -1,72 +1,80 @@
-//! The payments example on a local network: a hub, three banks, and their directory, each on a kernel of its own.
+//! The payments example on a local network: hubs, three banks, and their directory, each on a kernel of its own.
 
-use anyhow::Result;
-use serde_json::json;
+use std::fmt::Write;
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use futures::future::try_join_all;
 use vatkeep_client::{
-    Ref,
-    payments::{Alias, Bank, Hub, Reveal},
-    settlement::{Escrow, Ledger, MandateTerms},
+    payments::{Alias, Bank, Reveal},
+    settlement::Ledger,
 };
 use vatkeep_local::Network;
 
-const HUB_KERNEL: usize = 0;
+use crate::operator::{Global, Operator};
+
 /// A bank's name, and the aliases and names of its accounts from 1.
 type Member = (&'static str, [(&'static str, &'static str); 2]);
-/// Their kernels follow the hub's.
+/// Their kernels follow the first hub's. Then come the directory's, and the other hubs'.
 const BANKS: [Member; 3] = [
     ("north", [("ann", "Ann Archer"), ("acme", "Acme Ltd")]),
     ("south", [("bo", "Bo Baker"), ("shop", "Corner Shop")]),
     ("west", [("cy", "Cy Cooper"), ("gym", "West Gym")]),
 ];
-pub const KERNELS: usize = BANKS.len() + 2;
+const DIRECTORY_KERNEL: usize = BANKS.len() + 1;
+/// With one hub.
+pub const KERNELS: usize = DIRECTORY_KERNEL + 1;
 const ACCOUNTS: u64 = 10;
 const OPENING_BALANCE: i64 = 1_000_000;
+/// Each hub waits for the others' vats, and a change of leader may cut a run short.
+const MOST_RUNS: usize = 4;
 
-/// Returns the shell's variables for its URLs. Installing it again moves no money.
-pub async fn install(network: &Network) -> Result<String> {
-    let deploy =
-        async |kernel, vat, module, args| anyhow::Ok(Ref(network.deploy(kernel, vat, module, args).await?));
-    let address = |kernel: usize, vat: &str| format!("{}/{vat}", network.id(kernel));
-    let export = |name: &str, kernel: usize, target: Ref| {
-        format!(
-            "export {}={}\n",
-            name.to_uppercase(),
-            target.url(format_args!("http://{}", network.addresses(kernel).client))
-        )
-    };
-    let (escrow, _) = tokio::try_join!(
-        deploy(HUB_KERNEL, "escrow", vatkeep_vats::ESCROW, json!([])),
-        deploy(KERNELS - 1, "directory", vatkeep_vats::DIRECTORY, json!([])),
-    )?;
-    let (escrow, directory) = (Escrow(network.client(HUB_KERNEL), escrow), address(KERNELS - 1, "directory"));
-    escrow.recovering().enrol(&directory, None).await?;
-    let hub = Hub(
-        network.client(HUB_KERNEL),
-        deploy(HUB_KERNEL, "hub", vatkeep_vats::HUB, json!([escrow.1])).await?,
+fn hub_kernels(network: &Network) -> Vec<usize> {
+    std::iter::once(0).chain(KERNELS..network.kernels()).collect()
+}
+
+fn network_file(hubs: &[usize]) -> Result<String> {
+    let mut text = format!(
+        "version = 1\n\n[[vat]]\nkernel = \"k{DIRECTORY_KERNEL}\"\nname = \"directory\"\nmodule = \"example:directory\"\n"
     );
+    for hub in hubs {
+        write!(text, "\n[[hub]]\nkernel = \"k{hub}\"\n")?;
+    }
+    for ((kernel, (name, _)), hub) in (1..).zip(BANKS).zip(hubs.iter().cycle()) {
+        let limit = ACCOUNTS * OPENING_BALANCE as u64;
+        write!(text, "\n[[bank]]\nkernel = \"k{kernel}\"\nname = \"{name}\"\ncurrency = \"EUR\"\n")?;
+        write!(text, "hub = \"k{hub}\"\nlimit = {limit}\n")?;
+    }
+    Ok(text)
+}
 
-    let member = async |(kernel, (name, holders)): (usize, Member)| {
-        let ledger = Ledger(
-            network.client(kernel),
-            deploy(kernel, "ledger", vatkeep_vats::LEDGER, json!(["EUR"])).await?,
-        );
-        let bank = Bank(
-            network.client(kernel),
-            deploy(kernel, "bank", vatkeep_vats::BANK, json!([ledger.1])).await?,
-        );
-        // Accounts are opened last, so one that has them has been set up, and keeps what its user has changed since.
+async fn apply(network: &Network, global: &Global, file: &Path, kernels: &[usize]) -> Result<()> {
+    let mut waiting = Vec::new();
+    for _ in 0..MOST_RUNS {
+        let at = async |&kernel: &usize| {
+            let operator = Operator::at(&network.dir(network.ready(kernel).await?), global)?;
+            crate::network::apply(file, &operator).await
+        };
+        waiting = try_join_all(kernels.iter().map(at)).await?.concat();
+        if waiting.is_empty() {
+            return Ok(());
+        }
+    }
+    bail!("{} is still waiting: {}", file.display(), waiting.join(" "))
+}
+
+/// Writes the network file, applies it, and opens the accounts. One that was cut short may be repeated.
+pub async fn install(network: &Network, global: &Global) -> Result<()> {
+    let (file, hubs) = (network.root().join("network.toml"), hub_kernels(network));
+    vatkeep_node::files::write_file(&file, network_file(&hubs)?.as_bytes(), 0o644)?;
+    for kernels in [&[DIRECTORY_KERNEL][..], &hubs, &Vec::from_iter(1..=BANKS.len())] {
+        apply(network, global, &file, kernels).await?;
+    }
+    let open = async |(kernel, (_, holders)): (usize, Member)| {
+        let ledger = Ledger(network.client(kernel), root(network, kernel, "ledger").await?);
+        let bank = Bank(network.client(kernel), root(network, kernel, "bank").await?);
+        // Accounts are opened last, so one that has them keeps what its user has changed since.
         if ledger.balance(1).await.is_err() {
-            ledger.recovering().enrol(&directory, None).await?;
-            let terms = MandateTerms {
-                debit: vec![(0, u64::MAX)],
-                credit: None,
-                limit: ACCOUNTS * OPENING_BALANCE as u64,
-            };
-            let mandate =
-                network.introduce(kernel, ledger.mandate("hub", &terms).await?.0, HUB_KERNEL).await?;
-            escrow.connect(name, Ref(mandate)).await?;
-            hub.admit(name, &address(kernel, "bank")).await?;
-            bank.join(&address(HUB_KERNEL, "hub")).await?;
             let alias = |(account, (alias, name)): (u64, (&str, &str))| Alias {
                 alias: alias.into(),
                 account,
@@ -77,8 +85,30 @@ pub async fn install(network: &Network) -> Result<String> {
             bank.set_aliases(&Vec::from_iter((1..).zip(holders).map(alias))).await?;
             ledger.open_accounts(1, ACCOUNTS, OPENING_BALANCE).await?;
         }
-        anyhow::Ok(export(name, kernel, bank.1) + &export(&format!("{name}_ledger"), kernel, ledger.1))
+        anyhow::Ok(())
     };
-    let members = futures::future::try_join_all((HUB_KERNEL + 1..).zip(BANKS).map(member)).await?;
-    Ok(export("hub", HUB_KERNEL, hub.1) + &export("escrow", HUB_KERNEL, escrow.1) + &members.concat())
+    try_join_all((1..).zip(BANKS).map(open)).await.map(drop)
+}
+
+async fn root(network: &Network, kernel: usize, vat: &str) -> Result<vatkeep_client::Ref> {
+    network.ask_leader(kernel, |leader| async move { leader.root(vat).await }).await
+}
+
+/// The shell's variables for its URLs.
+pub async fn variables(network: &Network) -> Result<String> {
+    let mut roots = Vec::new();
+    for (number, kernel) in (1..).zip(hub_kernels(network)) {
+        let suffix = if number == 1 { String::new() } else { format!("_{number}") };
+        roots.extend(["hub", "escrow"].map(|vat| (format!("{vat}{suffix}"), kernel, vat)));
+    }
+    for (kernel, (name, _)) in (1..).zip(BANKS) {
+        roots.extend([(name.to_owned(), kernel, "bank"), (format!("{name}_ledger"), kernel, "ledger")]);
+    }
+    let mut text = String::new();
+    for (name, kernel, vat) in roots {
+        let address = network.addresses(kernel).client;
+        let url = root(network, kernel, vat).await?.url(format_args!("http://{address}"));
+        writeln!(text, "export {}={url}", name.to_uppercase())?;
+    }
+    Ok(text)
 }

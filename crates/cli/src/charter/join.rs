@@ -1,4 +1,4 @@
-//! `join`: puts a kernel under a network's governors, and can ready it to pay and be paid by name. It may be repeated.
+//! `join`: puts a kernel under a network's governors, and can make it a bank of a scheme, or give it an escrow of its own. It may be repeated.
 
 use std::path::PathBuf;
 
@@ -7,22 +7,31 @@ use serde_json::{Value, json};
 use vatkeep_charter::{Charter, Refusal};
 use vatkeep_client::{Client, Options, Ref, Trust};
 use vatkeep_node::{History, Roster};
+use vatkeep_wire::KernelId;
 
 use super::papers;
 use crate::layout::OneCopy;
+use crate::network::{self, MANDATE, Seat};
 use crate::operator::Operator;
 use crate::output::{Consent, count, printable};
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("money").multiple(true)))]
 pub struct Join {
     /// An invitation, or signed copies of a founding. - is stdin
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// Also set up the vats `ledger` and `bank` with the hubs of these members: all of the scheme's. It sends through the first
+    #[arg(long, value_name = "MEMBER,…", value_delimiter = ',', group = "money", requires = "limit")]
+    hubs: Vec<String>,
+    /// How far the hubs together may move the ledger's total, net
+    #[arg(long, requires = "hubs")]
+    limit: Option<u64>,
     /// Also set up the vats `ledger` and `escrow` to pay by name, and let each member pay this much into the ledger, net
-    #[arg(long, value_name = "LIMIT")]
+    #[arg(long, value_name = "LIMIT", group = "money")]
     accept: Option<u64>,
     /// The currency of the ledger, if that is new
-    #[arg(long, requires = "accept")]
+    #[arg(long, requires = "money")]
     currency: Option<String>,
     /// The certificate authority of this kernel's client port, if it uses TLS
     #[arg(long, value_name = "FILE", env = "VATKEEP_CA")]
@@ -36,15 +45,20 @@ pub struct Join {
 impl Join {
     pub async fn run(self, operator: &Operator) -> Result<()> {
         let charter = invited(operator, &self.files)?;
-        if self.accept.is_some() {
+        if self.accept.is_some() || self.limit.is_some() {
             operator
                 .admin
                 .status()
                 .await
-                .context("--accept needs the running kernel, so nothing was changed")?;
+                .context("--accept and --hubs need the running kernel, so nothing was changed")?;
         }
         let history = operator.history()?;
-        self.one_copy.check(operator, &history, &roster_under(&history, &charter))?;
+        let roster = roster_under(&history, &charter);
+        self.one_copy.check(operator, &history, &roster)?;
+        let find = |name: &String| {
+            roster.find(name).map(|it| it.id).with_context(|| format!("no member is named {name}"))
+        };
+        let hubs = self.hubs.iter().map(find).collect::<Result<Vec<_>>>()?;
         enter(operator, &charter, self.consent).await?;
         let mut done =
             format!("{} is in the network {}.", operator.name(operator.config.id), charter.network());
@@ -53,30 +67,59 @@ impl Join {
             opened.context("the kernel has joined, but cannot yet pay by name; repeat this command")?;
             done += " Its ledger and escrow pay and are paid by name.";
         }
+        if let Some(limit) = self.limit {
+            let seated = self.take_seat(operator, &charter, &hubs, limit).await;
+            seated.context("the kernel has joined, but not yet every hub; repeat this command")?;
+            done += &format!(" Its bank sends through {}.", self.hubs[0]);
+        }
         crate::members::finish(operator, &printable(&done)).await
     }
 
-    async fn open_bank(&self, operator: &Operator, charter: &Charter, limit: u64) -> Result<()> {
-        let (admin, name) = (&operator.admin, operator.name(operator.config.id));
+    async fn client(&self, operator: &Operator) -> Result<Client> {
         let trust = self.ca.as_deref().map(Trust::from_pem_file).transpose()?;
-        let client =
-            Client::with_options(&[operator.address().await?], Options { trust, ..Options::default() });
-        let running = admin.vats().await?;
-        let party = async |vat: &str, module: &[u8], args: Value| -> Result<Ref> {
-            let root = match running.iter().any(|it| it.name == vat) {
-                true => admin.root(vat).await?,
-                false => admin.deploy(vat, module, &args).await?,
-            };
-            if let Some(directory) = &charter.governors().directory {
-                let own = client.read::<Value>(root, "recovery", &()).await?;
-                client.call::<()>(root, "enrol", &(own["directory"].as_str().unwrap_or(directory),)).await?;
-            }
-            Ok(root)
+        Ok(Client::with_options(&[operator.address().await?], Options { trust, ..Options::default() }))
+    }
+
+    async fn ledger(&self, operator: &Operator, client: &Client, charter: &Charter) -> Result<Ref> {
+        let ledger =
+            root(operator, "ledger", vatkeep_vats::LEDGER, json!(Vec::from_iter(&self.currency))).await?;
+        enrol(client, ledger, charter).await
+    }
+
+    async fn take_seat(
+        &self,
+        operator: &Operator,
+        charter: &Charter,
+        hubs: &[KernelId],
+        limit: u64,
+    ) -> Result<()> {
+        let client = &self.client(operator).await?;
+        let ledger = self.ledger(operator, client, charter).await?;
+        let bank = root(operator, "bank", vatkeep_vats::BANK, json!([ledger])).await?;
+        let mandates = crate::paging::vat_rows(client, ledger, "mandates").await?;
+        // Only the limit changes in one that is there.
+        let present = mandates.into_iter().find(|it| it["name"] == MANDATE);
+        let mut terms = present.map_or_else(|| network::terms(limit), |mut it| it["terms"].take());
+        terms["limit"] = json!(limit);
+        client.call::<Ref>(ledger, "mandate", &(MANDATE, terms)).await?;
+        let seat = Seat { client, ledger, bank, mandate: MANDATE, hubs };
+        let users = seat.share_mandate().await?;
+        let enlist = async |&hub: &KernelId| {
+            seat.enlist(hub, &users).await.with_context(|| format!("cannot enlist at {}", operator.name(hub)))
         };
-        let (ledger, escrow) = tokio::try_join!(
-            party("ledger", vatkeep_vats::LEDGER, json!(Vec::from_iter(&self.currency))),
-            party("escrow", vatkeep_vats::ESCROW, json!([])),
-        )?;
+        // The others may be dead, so they hold up no move.
+        enlist(&hubs[0]).await?;
+        seat.send_through(hubs[0]).await?;
+        let enlisted = futures::future::try_join_all(hubs[1..].iter().map(enlist)).await;
+        enlisted.map(drop).with_context(|| format!("its bank sends through {}", self.hubs[0]))
+    }
+
+    async fn open_bank(&self, operator: &Operator, charter: &Charter, limit: u64) -> Result<()> {
+        let (client, name) = (self.client(operator).await?, operator.name(operator.config.id));
+        let escrow = async {
+            enrol(&client, root(operator, "escrow", vatkeep_vats::ESCROW, json!([])).await?, charter).await
+        };
+        let (ledger, escrow) = tokio::try_join!(self.ledger(operator, &client, charter), escrow)?;
         let acceptance = client.read::<Value>(ledger, "acceptance", &()).await?;
         client.call::<()>(ledger, "accept_members", &(limit, &acceptance["credit"])).await?;
         // Whatever an operator has since made of the kernel's own mandate and connection stands.
@@ -105,6 +148,22 @@ impl Join {
         }
         Ok(client.call(escrow, "pay_by_name", &(true,)).await?)
     }
+}
+
+/// Deploys the vat, unless the kernel has one of its name.
+async fn root(operator: &Operator, vat: &str, module: &[u8], args: Value) -> Result<Ref> {
+    Ok(match operator.admin.vats().await?.iter().any(|it| it.name == vat) {
+        true => operator.admin.root(vat).await?,
+        false => operator.admin.deploy(vat, module, &args).await?,
+    })
+}
+
+async fn enrol(client: &Client, party: Ref, charter: &Charter) -> Result<Ref> {
+    if let Some(directory) = &charter.governors().directory {
+        let own = client.read::<Value>(party, "recovery", &()).await?;
+        client.call::<()>(party, "enrol", &(own["directory"].as_str().unwrap_or(directory),)).await?;
+    }
+    Ok(party)
 }
 
 /// This kernel's charter, once it has taken the statements of these files.

@@ -1,4 +1,4 @@
-//! Opens a ledger or an escrow to payments by name, and closes it when the file no longer says so.
+//! Opens a ledger or an escrow to payments by name, or a hub to members, and closes it when the file no longer says so.
 
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -16,9 +16,9 @@ pub struct Setting {
     pub wanted: Value,
 }
 
-pub fn settings(vat: &Vat) -> [Setting; 2] {
+pub fn settings(vat: &Vat) -> [Setting; 3] {
     let acceptance = json!(vat.accept.map(|limit| json!({ "limit": limit, "credit": null })));
-    let pays = json!(vat.pay_by_name);
+    let (pays, admits) = (json!(vat.pay_by_name), json!(vat.admit_members));
     [
         Setting {
             setter: "accept_members",
@@ -27,6 +27,12 @@ pub fn settings(vat: &Vat) -> [Setting; 2] {
             wanted: acceptance,
         },
         Setting { setter: "pay_by_name", getter: "pays_by_name", argument: pays.clone(), wanted: pays },
+        Setting {
+            setter: "admit_members",
+            getter: "admits_members",
+            argument: admits.clone(),
+            wanted: admits,
+        },
     ]
 }
 

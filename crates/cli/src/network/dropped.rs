@@ -26,8 +26,8 @@ pub struct Wanted<'a> {
 
 impl<'a> Wanted<'a> {
     pub fn new(file: &'a NetworkFile, kernel: &str) -> Self {
-        let ids: BTreeMap<_, _> = file.kernels.iter().map(|it| (&it.name, it.id)).collect();
-        let takers = |to: &[String]| to.iter().filter(|it| *it != kernel).map(|name| ids[name]).collect();
+        let takers =
+            |to: &[String]| to.iter().filter(|it| *it != kernel).map(|name| file.members[name]).collect();
         let references = file.references.iter().filter(|it| it.kernel == kernel);
         Self {
             vats: file.vats.iter().filter(|it| it.kernel == kernel).map(|it| (&it.name, it)).collect(),

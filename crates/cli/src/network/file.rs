@@ -1,4 +1,4 @@
-//! The network file: machines, kernels, vats, and who starts with which reference. It holds nothing secret.
+//! The network file: machines, kernels, hubs, banks, vats, and who starts with which reference. It holds nothing secret.
 //!
 //! A file that loads is whole: every name in it refers to something, no two processes share a port, and its vats
 //! and references can be made in some order.
@@ -13,6 +13,7 @@ use vatkeep_node::{ClientTls, Config, Copies, Member, PublicKey, Roster};
 use vatkeep_wire::KernelId;
 
 use super::arguments::Arguments;
+use super::scheme::{Bank, Hub, MANDATE_REFERENCE};
 use crate::layout::NEEDS_COPIES;
 use crate::place::{DEFAULT_PORT, PORTS, Place};
 
@@ -23,13 +24,25 @@ const VERSION: u32 = 1;
 pub struct NetworkFile {
     version: u32,
     /// Each machine's host name or IP address.
+    #[serde(default)]
     machines: BTreeMap<String, String>,
-    #[serde(rename = "kernel")]
+    /// With none, the file leaves the roster and the config as they are.
+    #[serde(default, rename = "kernel")]
     pub kernels: Vec<Kernel>,
+    #[serde(default, rename = "hub")]
+    pub hubs: Vec<Hub>,
+    #[serde(default, rename = "bank")]
+    pub banks: Vec<Bank>,
     #[serde(default, rename = "vat")]
     pub vats: Vec<Vat>,
     #[serde(default, rename = "reference")]
     pub references: Vec<Reference>,
+    /// The kernels that it may name: its own, and those of a roster that it does not speak for.
+    #[serde(skip)]
+    pub members: BTreeMap<String, KernelId>,
+    /// It was read away from any roster.
+    #[serde(skip)]
+    may_name_any: bool,
 }
 
 #[derive(Deserialize)]
@@ -47,7 +60,7 @@ pub struct Kernel {
     pub client_tls: Option<ClientTls>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Vat {
     pub kernel: String,
@@ -62,6 +75,12 @@ pub struct Vat {
     /// For an escrow.
     #[serde(default)]
     pub pay_by_name: bool,
+    /// As its hub says.
+    #[serde(skip)]
+    pub admit_members: bool,
+    /// The key of the hub or the bank that it is a part of, unless the file lists it.
+    #[serde(skip)]
+    pub entry: Option<String>,
 }
 
 /// A vat's root, or what one of its methods returns, and the kernels that start with it.
@@ -78,14 +97,23 @@ pub struct Reference {
     pub to: Vec<String>,
 }
 
-fn require(holds: bool, key: String, problem: impl Into<String>) -> Result<(), Mistake> {
+pub fn require(holds: bool, key: String, problem: impl Into<String>) -> Result<(), Mistake> {
     if holds { Ok(()) } else { Err(Mistake::new(key, problem)) }
 }
 
 impl NetworkFile {
-    pub fn load(path: &Path) -> Result<Self> {
+    /// `others` gives the members that the file need not list, by whether it lists any.
+    pub fn load(path: &Path, others: impl FnOnce(bool) -> Result<Option<Roster>>) -> Result<Self> {
         let text = files::read_text(path)?;
-        let file: Self = files::parse_toml(path, &text)?;
+        let mut file: Self = files::parse_toml(path, &text)?;
+        let others = others(!file.kernels.is_empty())?;
+        file.may_name_any = others.is_none();
+        file.members.extend(others.into_iter().flat_map(|it| it.members).map(|it| (it.name, it.id)));
+        // A member that the file lists goes by its name there.
+        let listed = BTreeSet::from_iter(file.kernels.iter().map(|it| it.id));
+        file.members.retain(|_, id| !listed.contains(id));
+        file.members.extend(file.kernels.iter().map(|it| (it.name.clone(), it.id)));
+        file.add_vats_of_scheme();
         file.check().map_err(|mistake| mistake.locate(path, &text))?;
         Ok(file)
     }
@@ -103,8 +131,7 @@ impl NetworkFile {
     /// The address of the directory at which a vat is enrolled.
     pub fn directory_of(&self, vat: &Vat) -> Option<String> {
         let directory = self.directories_for(vat).next()?;
-        let kernel = self.kernels.iter().find(|kernel| kernel.name == directory.kernel)?;
-        Some(format!("{}/{}", kernel.id, directory.name))
+        Some(format!("{}/{}", self.members.get(&directory.kernel)?, directory.name))
     }
 
     fn directories_for<'a>(&'a self, vat: &'a Vat) -> impl Iterator<Item = &'a Vat> {
@@ -206,7 +233,10 @@ impl NetworkFile {
         self.check_places()?;
         let in_this_file =
             |mistake: Mistake| Mistake::new(mistake.key.replacen("member", "kernel", 1), mistake.problem);
-        self.roster().check().map_err(in_this_file)?;
+        if !self.kernels.is_empty() {
+            self.roster().check().map_err(in_this_file)?;
+        }
+        self.check_scheme()?;
         self.check_names()?;
         self.check_order()
     }
@@ -249,11 +279,16 @@ impl NetworkFile {
         Ok(())
     }
 
+    pub fn check_member(&self, kernel: &String, key: String) -> Result<(), Mistake> {
+        require(
+            self.may_name_any || self.members.contains_key(kernel),
+            key,
+            format!("there is no kernel {kernel:?}"),
+        )
+    }
+
     fn check_names(&self) -> Result<(), Mistake> {
-        let kernels = BTreeSet::from_iter(self.kernels.iter().map(|it| &it.name));
-        let known = |kernel: &String, key: String| {
-            require(kernels.contains(kernel), key, format!("there is no kernel {kernel:?}"))
-        };
+        let known = |kernel: &String, key: String| self.check_member(kernel, key);
         let all_vats = BTreeSet::from_iter(self.vats.iter().map(|it| Some((&*it.kernel, &*it.name))));
         let examples = self.vats.iter().filter(|it| it.module == "example:directory").count();
         let mut vats = BTreeSet::new();
@@ -264,7 +299,7 @@ impl NetworkFile {
                 format!("vat.{index}.name"),
                 "its kernel has another vat of this name",
             )?;
-            let key = |key: &str| format!("vat.{index}.{key}");
+            let key = |key: &str| vat.entry.clone().unwrap_or_else(|| format!("vat.{index}.{key}"));
             let directories = match &vat.directory {
                 Some(named) => usize::from(all_vats.contains(&named.split_once('/'))),
                 None => examples * usize::from(vat.is_party()),
@@ -272,7 +307,7 @@ impl NetworkFile {
             require(
                 directories < 2,
                 key("name"),
-                "the file has several directories, so give this vat a `directory`",
+                format!("the file has several directories, so give the vat {} a `directory`", vat.name),
             )?;
             let problem = "must be KERNEL/VAT, and name a vat of this file";
             require(directories == 1 || vat.directory.is_none(), key("directory"), problem)?;
@@ -292,6 +327,8 @@ impl NetworkFile {
                 key("name"),
                 "another reference, or a vat that shares a kernel with it, has this name",
             )?;
+            let is_free = name != MANDATE_REFERENCE || self.banks.is_empty();
+            require(is_free, key("name"), "a bank's mandate has this name")?;
             known(kernel, key("kernel"))?;
             require(vats.contains(&(kernel, vat)), key("vat"), format!("{kernel} has no vat {vat:?}"))?;
             require(

@@ -39,6 +39,12 @@ pub struct Given {
     /// The incarnation in which each ledger or escrow was last seen to have nothing that this list has forgotten.
     #[serde(default)]
     pub reviewed: BTreeMap<String, Incarnation>,
+    /// The banks that a file has given this kernel's hub, and whether the last still did.
+    #[serde(default)]
+    pub admitted: BTreeMap<String, bool>,
+    /// The hubs that have connected this kernel's bank.
+    #[serde(default)]
+    pub enlisted: BTreeSet<KernelId>,
     #[serde(skip)]
     stored: String,
 }

@@ -6,24 +6,29 @@
 
 mod applied;
 mod arguments;
+mod bank;
 mod by_name;
 mod drift;
 mod dropped;
 mod enrol;
 mod file;
 mod given;
+mod hub;
 mod origin;
 mod part;
 mod restored;
+mod scheme;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use applied::Applied;
+pub use bank::Seat;
 use dropped::Wanted;
 use file::{Kernel, NetworkFile};
 use part::Part;
+pub use scheme::{MANDATE, terms};
 use serde::Serialize;
 use vatkeep_client::Code;
 use vatkeep_kernel::admin::Command;
@@ -37,7 +42,7 @@ use crate::output::{Consent, printable};
 use crate::peer::{self, State};
 use crate::{Exit, charter, vat};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct Apply {
     file: PathBuf,
     /// Which of the kernel's copies this directory is, the first time
@@ -58,7 +63,7 @@ pub struct Apply {
     /// Make this reference, though it may have been made before without a record, and revoked since
     #[arg(long, value_name = "NAME")]
     make: Vec<String>,
-    /// Leave this reference or vat in force though the file has dropped it, and stop tracking it; or leave what this vat has after a restore
+    /// Leave this reference, vat or bank in force though the file has dropped it, and stop tracking it; or leave what this vat has after a restore
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
     #[command(flatten)]
@@ -97,44 +102,8 @@ impl Report {
 
 impl Apply {
     pub async fn run(self, operator: &Operator) -> Result<Exit> {
-        let file = NetworkFile::load(&self.file)?;
-        let id = operator.config.id;
-        let kernel = file.kernels.iter().find(|kernel| kernel.id == id).with_context(|| {
-            format!(
-                "{} has no kernel with this directory's ID, {id}; see `vatkeep member card`",
-                self.file.display()
-            )
-        })?;
-        let base = self.file.parent().unwrap_or(Path::new(""));
-        let own_vats = file.vats.iter().filter(|it| it.kernel == kernel.name);
-        let mut modules =
-            own_vats.map(|it| Ok((it, vat::module(&it.module, base)?))).collect::<Result<Vec<_>>>()?;
-        // A directory comes before those that are enrolled at it.
-        modules.sort_by_key(|(vat, _)| file.directory_of(vat).is_some());
-
-        let _one_at_a_time =
-            vatkeep_node::files::lock(&operator.dir.path().join("apply.lock"), std::fs::File::lock)?;
         let mut report = Report::default();
-        let applied = async {
-            OneCopy { is_accepted: kernel.copies == Some(1) }.remember(&operator.dir)?;
-            self.join(operator, kernel, &mut report).await?;
-            let wanted = Wanted::new(&file, &kernel.name);
-            if self.write_files(operator, &file, kernel, &wanted, &mut report).await? {
-                Part::new(operator, &self, &wanted, &mut report)
-                    .await?
-                    .follow(&file, &kernel.name, &modules)
-                    .await?;
-                for peer in peer::peers(operator).await?.iter().filter(|it| it.state == State::OffRoster) {
-                    eprintln!(
-                        "{0} is off the roster but still has ties, so a restored store would wait for it. If it has gone \
-                         for good, run `vatkeep peer retire {0}`.",
-                        printable(&peer.name)
-                    );
-                }
-            }
-            anyhow::Ok(())
-        };
-        if let Err(error) = applied.await {
+        if let Err(error) = self.follow(operator, &mut report).await {
             report.lines().iter().for_each(|line| eprintln!("{line}"));
             return Err(error);
         }
@@ -146,15 +115,78 @@ impl Apply {
         Ok(if report.waiting.is_empty() { Exit::Success } else { Exit::Unfinished })
     }
 
-    async fn join(&self, operator: &Operator, kernel: &Kernel, report: &mut Report) -> Result<()> {
+    /// The members that a file need not list: all, if it lists none, and otherwise those that governors speak for.
+    fn others(&self, operator: &Operator, lists_some: bool) -> Result<Roster> {
+        let history = match lists_some {
+            true => History::read_to_replace(&operator.dir, &operator.config),
+            false => Some(operator.history()?),
+        };
+        let Some(mut history) = history else { return Ok(Roster::new(Vec::new())) };
+        if self.invitation.is_some() {
+            history.charter = Some(charter::invited(operator, self.invitation.as_slice())?.into());
+        }
+        let mut roster = history.in_force();
+        let is_seated = |id| history.charter.as_ref().is_some_and(|it| it.seats().contains_key(id));
+        roster.members =
+            Vec::from_iter(roster.members.iter().filter(|it| !lists_some || is_seated(&it.id)).cloned());
+        Ok(roster)
+    }
+
+    async fn follow(&self, operator: &Operator, report: &mut Report) -> Result<()> {
+        let mut file =
+            NetworkFile::load(&self.file, |lists_some| self.others(operator, lists_some).map(Some))?;
+        let (id, path) = (operator.config.id, self.file.display());
+        let listed = file.kernels.iter().position(|kernel| kernel.id == id);
+        let name = file.members.iter().find(|(_, its)| **its == id).map(|(name, _)| name.clone());
+        let name = name.filter(|_| listed.is_some() || file.kernels.is_empty()).with_context(|| {
+            format!("{path} has no kernel with this directory's ID, {id}; see `vatkeep member card`")
+        })?;
+        file.add_mandate_of(&name);
+        let (kernel, base) =
+            (listed.map(|it| &file.kernels[it]), self.file.parent().unwrap_or(Path::new("")));
+        let own_vats = file.vats.iter().filter(|it| it.kernel == name);
+        let mut modules =
+            own_vats.map(|it| Ok((it, vat::module(&it.module, base)?))).collect::<Result<Vec<_>>>()?;
+        // A directory comes before those that are enrolled at it.
+        modules.sort_by_key(|(vat, _)| file.directory_of(vat).is_some());
+
+        let _one_at_a_time =
+            vatkeep_node::files::lock(&operator.dir.path().join("apply.lock"), std::fs::File::lock)?;
+        if let Some(kernel) = kernel {
+            OneCopy { is_accepted: kernel.copies == Some(1) }.remember(&operator.dir)?;
+        }
+        self.join(operator, kernel, report).await?;
+        let wanted = Wanted::new(&file, &name);
+        match kernel {
+            Some(kernel) if !self.write_files(operator, &file, kernel, &wanted, report).await? => {
+                return Ok(());
+            }
+            Some(_) => {}
+            None => self.withdraw(operator, &wanted, report).await,
+        }
+        if !is_ready(operator, &file, &name, kernel.is_some(), report).await? {
+            return Ok(());
+        }
+        Part::new(operator, self, &wanted, report).await?.follow(&file, &name, &modules).await?;
+        for peer in peer::peers(operator).await?.iter().filter(|it| it.state == State::OffRoster) {
+            eprintln!(
+                "{0} is off the roster but still has ties, so a restored store would wait for it. If it has gone \
+                 for good, run `vatkeep peer retire {0}`.",
+                printable(&peer.name)
+            );
+        }
+        Ok(())
+    }
+
+    async fn join(&self, operator: &Operator, kernel: Option<&Kernel>, report: &mut Report) -> Result<()> {
         if self.invitation.is_some() {
             let (before, invited) =
                 (operator.history()?.charter, charter::invited(operator, self.invitation.as_slice())?);
             if before.as_deref() != Some(&invited) {
                 let history = operator.history()?;
-                if kernel.machines.len() == 1 {
+                if kernel.map_or(operator.config.copies.is_none(), |it| it.machines.len() == 1) {
                     let joined = charter::roster_under(&history, &invited);
-                    let stated = OneCopy { is_accepted: kernel.copies.is_some() };
+                    let stated = OneCopy { is_accepted: kernel.is_some_and(|it| it.copies.is_some()) };
                     let checked = stated.check(operator, &history, &joined);
                     checked
                         .map_err(|_| anyhow!("{NEEDS_COPIES}; list three machines, or write `copies = 1`"))?;
@@ -178,7 +210,7 @@ impl Apply {
         report.waiting.truncate(waiting);
     }
 
-    /// Writes the roster and the config. Returns whether the kernel is running here, ready for its vats.
+    /// Writes the roster and the config. Returns false if the operator has not agreed.
     async fn write_files(
         &self,
         operator: &Operator,
@@ -251,37 +283,59 @@ impl Apply {
             let shortfall = operator.roster_shortfall().await;
             report.waiting.extend(shortfall.map(|shortfall| format!("{shortfall}.")));
         }
-
-        // What the file has dropped shows only in the store.
-        let has_work = operator.dir.may_have_run()?
-            || file.vats.iter().any(|it| it.kernel == kernel.name)
-            || file.references.iter().any(|it| it.to.contains(&kernel.name));
-        let wait = match operator.admin.info().await {
-            Err(_) if !has_work => return Ok(false),
-            Err(_) => format!("start the kernel with `vatkeep run {}`", operator.dir.path().display()),
-            Ok(info) if info.started_as.is_none() => "restart the kernel with this program".into(),
-            Ok(info) if info.started_as != Some(config.name_and_ports()) => "restart the kernel".into(),
-            Ok(_) => match operator.admin.kernel(Command::Given).await {
-                Ok(_) => return Ok(true),
-                Err(error) if error.code == Code::BadRequest => "restart the kernel with this program".into(),
-                Err(error) if error.code == Code::NotLeader => {
-                    format!(
-                        "go to the copy that leads, which alone can check vats and references ({})",
-                        error.message
-                    )
-                }
-                // Copies have no leader until all three have started, nor just after one has become three.
-                Err(error)
-                    if matches!(error.code, Code::Unavailable | Code::Interrupted | Code::AdminRefused) =>
-                {
-                    format!("let the kernel come into service ({})", error.message)
-                }
-                Err(error) => return Err(error.into()),
-            },
-        };
-        report.waiting.push(format!("{wait}, then apply again."));
-        Ok(false)
+        Ok(true)
     }
+}
+
+/// Whether the kernel is running here, ready for its vats. If the file `has_configured` it, it must run as that says.
+async fn is_ready(
+    operator: &Operator,
+    file: &NetworkFile,
+    name: &String,
+    has_configured: bool,
+    report: &mut Report,
+) -> Result<bool> {
+    let config = operator.dir.config()?;
+    // What the file has dropped shows only in the store.
+    let has_work = operator.dir.may_have_run()?
+        || file.vats.iter().any(|it| it.kernel == *name)
+        || file.references.iter().any(|it| it.to.contains(name));
+    let wait = match operator.admin.info().await {
+        Err(_) if !has_work => return Ok(false),
+        Err(_) => format!("start the kernel with `vatkeep run {}`", operator.dir.path().display()),
+        Ok(info) if info.started_as.is_none() => "restart the kernel with this program".into(),
+        Ok(info) if has_configured && info.started_as != Some(config.name_and_ports()) => {
+            "restart the kernel".into()
+        }
+        Ok(_) => match operator.admin.kernel(Command::Given).await {
+            Ok(_) => return Ok(true),
+            Err(error) if error.code == Code::BadRequest => "restart the kernel with this program".into(),
+            Err(error) if error.code == Code::NotLeader => {
+                format!(
+                    "go to the copy that leads, which alone can check vats and references ({})",
+                    error.message
+                )
+            }
+            // Copies have no leader until all three have started, nor just after one has become three.
+            Err(error)
+                if matches!(error.code, Code::Unavailable | Code::Interrupted | Code::AdminRefused) =>
+            {
+                format!("let the kernel come into service ({})", error.message)
+            }
+            Err(error) => return Err(error.into()),
+        },
+    };
+    report.waiting.push(format!("{wait}, then apply again."));
+    Ok(false)
+}
+
+/// Applies a file with no option, and prints nothing. Returns what it is waiting for.
+pub async fn apply(file: &Path, operator: &Operator) -> Result<Vec<String>> {
+    let mut report = Report::default();
+    Apply { file: file.into(), ..Apply::default() }
+        .follow(operator, &mut report)
+        .await
+        .map(|()| report.waiting)
 }
 
 /// Of the members that a charter speaks for, a file says only where this kernel is. It need not list the rest.
@@ -301,14 +355,21 @@ fn under_charter(history: Option<&History>, listed: Roster, us: KernelId) -> Ros
 
 /// The card that a file gives one of its kernels.
 pub fn card(path: &Path, name: &str) -> Result<Member> {
-    let found = NetworkFile::load(path)?.roster().members.into_iter().find(|member| member.name == name);
+    let found = NetworkFile::load(path, |_| Ok(None))?
+        .roster()
+        .members
+        .into_iter()
+        .find(|member| member.name == name);
     found.with_context(|| format!("{} has no kernel named {name}", path.display()))
 }
 
 /// The modules that a file gives a kernel from its operator's machine, each with its name in the file.
 pub fn modules(path: &Path, id: vatkeep_wire::KernelId) -> Result<Vec<(String, Vec<u8>)>> {
-    let (file, base) = (NetworkFile::load(path)?, path.parent().unwrap_or(Path::new("")));
-    let is_own = |vat: &&file::Vat| file.kernels.iter().any(|it| it.id == id && it.name == vat.kernel);
+    let (file, base) = (NetworkFile::load(path, |_| Ok(None))?, path.parent().unwrap_or(Path::new("")));
+    let is_own = |vat: &&file::Vat| match file.kernels.is_empty() {
+        true => base.join(&vat.module).exists(),
+        false => file.members.get(&vat.kernel) == Some(&id),
+    };
     let own = file.vats.iter().filter(is_own).filter(|it| !it.module.starts_with("example:"));
     own.map(|it| Ok((it.module.clone(), vat::module(&it.module, base)?))).collect()
 }

@@ -92,10 +92,17 @@ impl<'a> Part<'a> {
             let before = self.report.changed.len();
             self.held.clear();
             self.make(file, kernel, vats).await?;
+            if file.has_hub_at(kernel) {
+                self.run_hub(file).await;
+            }
+            if let Some(bank) = file.bank_at(kernel) {
+                self.run_bank(file, bank).await;
+            }
             self.take_back(Pass::Later).await?;
             if self.report.changed.len() == before {
                 for (vat, _) in vats {
-                    self.attempt(format!("the vat {}", vat.name), async |part| part.review(vat).await).await;
+                    self.attempt(format!("the vat {}", vat.name), async |part| part.review(file, vat).await)
+                        .await;
                 }
                 return self.given.save(self.operator).await;
             }
@@ -206,7 +213,7 @@ impl<'a> Part<'a> {
             self.wait(format!("ask {home}'s operator for {}, then apply again.", path.display()));
             return Ok(());
         };
-        let is_home = file.kernels.iter().any(|it| it.name == *home && it.id == name.home);
+        let is_home = file.members[home] == name.home;
         ensure!(is_home, "{} names an object that is not {home}'s", path.display());
         let admin = &self.operator.admin;
         let before = admin.status().await?.rows.imports;
@@ -383,6 +390,19 @@ impl<'a> Part<'a> {
             && let Err(error) = step(self).await
         {
             self.fail(item, &error);
+        }
+    }
+
+    /// For a call that needs another kernel. If that is not ready, the item is waited for, and not tried again.
+    pub fn is_done(&mut self, item: &str, remedy: &str, answer: Result<(), Error>) -> Result<bool> {
+        match answer {
+            Err(error) if matches!(error.code, Code::Threw | Code::TimedOut) => {
+                let why = error.message.trim_end_matches("; repeat this later");
+                self.wait(format!("{item} has not worked ({why}); {remedy}, then apply again."));
+                self.failed.insert(item.into());
+                Ok(false)
+            }
+            answer => Ok(answer.map(|()| true)?),
         }
     }
 

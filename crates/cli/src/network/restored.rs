@@ -1,13 +1,15 @@
 //! A restore takes the list of what `apply` gave back in time, while a ledger or an escrow comes forward again by its log.
 //! So it may have a right that a forgotten file gave, which looks like one that was given by hand.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use serde_json::{Value, json};
 use vatkeep_client::{Code, Ref};
 use vatkeep_kernel::admin::Status;
 
 use super::by_name::{is_open, settings};
-use super::file::Vat;
+use super::file::{NetworkFile, Vat};
 use super::part::Part;
 use crate::paging::vat_rows;
 
@@ -23,7 +25,7 @@ fn closed(vat: &str) -> String {
 
 impl Part<'_> {
     /// Waits for a ledger or an escrow that is closed, or has come back with what the file does not give.
-    pub async fn review(&mut self, vat: &Vat) -> Result<()> {
+    pub async fn review(&mut self, file: &NetworkFile, vat: &Vat) -> Result<()> {
         let name = &vat.name;
         let Some(&root) = self.held.get(&**name).filter(|_| may_recover(vat)) else { return Ok(()) };
         if self.look(root, "recovery", json!([])).await?["open"] == false {
@@ -34,7 +36,7 @@ impl Part<'_> {
         if !is_reincarnated || self.given.reviewed.get(name) == Some(&incarnation) {
             return Ok(());
         }
-        let mut strays = self.strays(vat, root).await?;
+        let mut strays = self.strays(file, vat, root).await?;
         if strays.is_empty() || self.apply.keep.contains(name) {
             self.given.reviewed.insert(name.clone(), incarnation);
             return Ok(());
@@ -68,7 +70,7 @@ impl Part<'_> {
     }
 
     /// What members have had for the asking is left out.
-    async fn strays(&self, vat: &Vat, root: Ref) -> Result<Vec<String>> {
+    async fn strays(&self, file: &NetworkFile, vat: &Vat, root: Ref) -> Result<Vec<String>> {
         // `None` if the file does not give it at all.
         let takers = |name: &Value, methods: &[&str]| {
             let givers = self.wanted.references.values().filter(|(it, _)| {
@@ -100,6 +102,8 @@ impl Part<'_> {
             if let Some((kernel, to)) = kernel.zip(takers(&user["mandate"], &["mandate"]))
                 && kernel != self.operator.config.id
                 && !to.contains(&kernel)
+                && !(file.bank_at(&vat.kernel).is_some_and(|it| user["mandate"] == it.mandate())
+                    && file.hub_kernels().contains(&kernel))
             {
                 strays.push(format!(
                     "{}'s use of the mandate {}",
@@ -108,10 +112,21 @@ impl Part<'_> {
                 ));
             }
         }
+        let mut banks = BTreeSet::new();
+        if let Some(&hub) =
+            self.held.get("hub").filter(|_| file.has_hub_at(&vat.kernel) && vat.name == "escrow")
+        {
+            banks.extend(file.banks.iter().map(|it| it.name().clone()));
+            if self.wanted.vats[&"hub".to_owned()].admit_members {
+                let members = vat_rows(&self.client, hub, "members").await?;
+                banks.extend(members.iter().filter_map(|it| it[0].as_str().map(str::to_owned)));
+            }
+        }
         for connection in vat_rows(&self.client, root, "ledgers").await? {
             let name = &connection["ledger"];
             let is_payee = vat.pay_by_name && name.as_str().and_then(|it| roster.find(it)).is_some();
-            if !is_payee && !is_given(name, &["connect", "connect_member", "payee"]) {
+            let is_bank = name.as_str().is_some_and(|it| banks.contains(it));
+            if !is_payee && !is_bank && !is_given(name, &["connect", "connect_member", "payee"]) {
                 strays.push(format!("the connection {name}"));
             }
         }

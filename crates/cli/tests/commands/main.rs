@@ -3,6 +3,7 @@
 #[path = "../../src/example.rs"]
 mod example;
 mod harness;
+mod hubs;
 
 mod alarms;
 mod archive;

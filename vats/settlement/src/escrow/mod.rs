@@ -411,8 +411,14 @@ impl Escrow {
         this.update(|escrow| escrow.full_teller(this, &member))
     }
 
-    /// For a hub: connects the ledger at an address, with the mandate that it has for this escrow, unless that name has been
-    /// disconnected. With `anew`, even if it is connected.
+    /// As `connect`, with the mandate that the ledger at an address has for this escrow, and with no teller.
+    pub async fn connect_at(this: Ref<Self>, ledger: String, address: String) -> Result<()> {
+        party::check_address(&address)?;
+        payees::connect_at(this, &ledger, &address, Asker::Operator).await
+    }
+
+    /// For a hub: the same, unless that name is connected or has been disconnected.
+    /// With `anew`, even if it is connected.
     pub async fn enlist(this: Ref<Self>, ledger: String, address: String, anew: bool) -> Result<()> {
         payees::enlist(this, &ledger, &address, anew).await
     }

@@ -72,7 +72,7 @@ pub(super) async fn enlist(this: Ref<Escrow>, name: &str, address: &str, anew: b
     Ok(())
 }
 
-async fn connect_at(this: Ref<Escrow>, name: &str, address: &str, asker: Asker) -> Result<()> {
+pub(super) async fn connect_at(this: Ref<Escrow>, name: &str, address: &str, asker: Asker) -> Result<()> {
     let claim = this.read(|_| granted::<Door>(address, wire::GRANT).claim());
     _ = timeout(3 * PATIENCE, claim).await;
     let unavailable =
