@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use vatkeep_client::Ref;
-use vatkeep_local::{Network, Options, Program, Signal};
+use vatkeep_local::{Network, Options, Program};
 
 use crate::harness::{At, VATKEEP, Workshop, eventually, share_code};
 use crate::network_file::entry;
@@ -156,11 +156,11 @@ async fn clients_records_hold_while_banks_move_and_kernels_are_killed_paused_and
         flows().await;
         let (second, ()) = tokio::join!(close(1, 2), restore(HUBS[0]));
 
-        network.signal(HUBS[1], Signal::SIGSTOP);
+        network.pause(HUBS[1]);
         scheme.write(&BANKS.map(|bank| (bank, HUBS[0])));
         join_all(BANKS.map(|bank| scheme.apply(bank))).await;
         flows().await;
-        network.signal(HUBS[1], Signal::SIGCONT);
+        network.resume(HUBS[1]);
         network.kill(BANKS[0]);
         scheme.restart(BANKS[0]).await;
         flows().await;
@@ -259,11 +259,13 @@ async fn apply_asks_before_it_expels_a_bank_or_undoes_a_change_by_hand() {
 #[tokio::test]
 async fn a_hub_admits_a_thousand_banks_that_have_yet_to_start_and_a_mistake_names_its_line() {
     let mut shop = Workshop::new();
-    let at = shop.init("hub").await;
+    let (at, directory) = (shop.init("hub").await, shop.init("directory").await);
     let mut good = "version = 1\n[[hub]]\nkernel = 'hub'\n".to_owned();
     good.extend((0..1000).map(|it| format!("[[bank]]\nkernel = 'b{it}'\ncurrency = 'EUR'\nlimit = 1\n")));
-    good += "[[vat]]\nkernel = 'hub'\nname = 'directory'\nmodule = 'example:directory'\n[machines]\nbox = '127.0.0.1'\n";
-    good += &entry(&at, &format!("machines = ['box']\nport = {}", shop.ports(3))).await;
+    good += "[[vat]]\nkernel = 'directory'\nname = 'directory'\nmodule = 'example:directory'\n[machines]\nbox = '127.0.0.1'\n";
+    for at in [&at, &directory] {
+        good += &entry(at, &format!("machines = ['box']\nport = {}", shop.ports(3))).await;
+    }
     for bank in 0..1000 {
         let (key, port) = (vatkeep_node::Key::from_seed(vatkeep_node::random()).public(), shop.ports(3));
         good += &format!("[[kernel]]\nname = 'b{bank}'\nid = '{:016x}'\nkeys = ['{key}']\n", bank + 1);
@@ -281,9 +283,12 @@ async fn a_hub_admits_a_thousand_banks_that_have_yet_to_start_and_a_mistake_name
         at.put("network.toml", good.replacen(right, wrong, 1));
         at.refuses("apply network.toml", error).await;
     }
-    at.put("network.toml", good);
-    at.until("apply network.toml", "start the kernel").await;
-    let _running = shop.run(&at).await;
+    for at in [&at, &directory] {
+        at.put("network.toml", &good);
+        at.until("apply network.toml", "start the kernel").await;
+    }
+    let _running = (shop.run(&at).await, shop.run(&directory).await);
+    directory.ok("apply network.toml").await;
     assert!(at.ok("apply network.toml").await.ends_with("Admitted 1000 banks."));
     assert_eq!(at.ok("apply network.toml").await, "Nothing to change.");
     assert_eq!(at.call("hub members null 1000").await["rows"].as_array().unwrap().len(), 1000);
