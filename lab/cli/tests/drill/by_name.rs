@@ -4,9 +4,9 @@ use std::sync::LazyLock;
 
 use tempfile::TempDir;
 use vatkeep_drill::{
-    history::{self, Answer, BankRecord, Entry, Event, Netted, Window, return_id},
+    history::{self, Answer, BankRecord, Entry, Event, Hit, Netted, Window, return_id},
     plan::{Leg, Operation},
-    workload::Kind,
+    workload::{FaultKind, Kind},
 };
 
 use crate::{assert_sound, doctored::Doctor, drill_in, fault, sound_drill};
@@ -21,7 +21,7 @@ pub fn scheme(top: &str, rest: &str) -> String {
         opening_balance = 1000000
         {top}
         time = {{ setup_s = 60, load_s = 4, drain_s = 40, audit_s = 30 }}
-        scheme = {{ hubs = [0], banks = [2, 3, 4], window_s = 1 }}
+        scheme = {{ hubs = [0, 1], banks = [2, 3, 4], window_s = 1 }}
         link = [{{ a = [0, 1], b = [2, 3, 4], rtt_ms = 1, jitter_ms = 1 }}]
         client = {{ retry_after_ms = 300, max_retries = 2, duplicate_pct = 20, old_status_per_s = 50 }}
 
@@ -183,6 +183,34 @@ fn a_statement_or_a_window_that_differs_from_the_ledgers_is_caught() {
     catches(not_one, Kind::Pay, |it, op| it.netted(op, 0).number += 1);
     catches(not_one, Kind::NoFunds, |it, op| it.bank(op.origin).netted[0].payments.push(debit(op)));
     catches("a payment that no one made", Kind::Pay, |it, op| it.netted(op, 0).payments.push((op.id, -5000)));
+}
+
+#[test]
+fn a_restored_bank_may_forget_only_while_no_peer_can_fence_it() {
+    let forgets = |at: i64, is_hub_down: bool| {
+        let mut doctor = Doctor(SOUND.clone());
+        let op = doctor.find(|op| op.kind == Kind::Pay);
+        let Event::Start(start) = &mut doctor.0[0] else { panic!("a history begins with its start") };
+        start.workload = start.workload.replace("pass = {", "pass = { state_loss = true,");
+        let faults = [
+            (FaultKind::Backup, fault(0.0, "backup", op.origin, ""), op.origin),
+            (FaultKind::RestoreOldDisk, fault(30.0, "restore_old_disk", op.origin, "for_s = 1"), op.origin),
+            (FaultKind::Crash, fault(30.0, "crash", 0, "for_s = 2"), 0),
+        ];
+        let faults = &faults[..2 + usize::from(is_hub_down)];
+        start.workload.extend(faults.iter().map(|(_, text, _)| text.as_str()));
+        for (fault, &(kind, _, kernel)) in faults.iter().enumerate() {
+            let t = if kind == FaultKind::Backup { 0 } else { 30_000_000 };
+            doctor.0.push(Event::Fault { t, hit: Hit { fault, kind, kernel, copies: vec![0] } });
+        }
+        doctor.0.push(Event::Relinked { t: 35_000_000, kernel: op.origin });
+        doctor.0.push(Event::Reply { t: at, id: op.id, sent: at - 1, answer: Answer::Unknown });
+        doctor.judge().violations.iter().any(|found| found.contains("was forgotten"))
+    };
+    assert_eq!(
+        [forgets(32_000_000, true), forgets(32_000_000, false), forgets(36_000_000, true)],
+        [false, true, true]
+    );
 }
 
 #[test]

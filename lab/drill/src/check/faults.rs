@@ -267,6 +267,28 @@ impl Faults {
         self.may_be_forgotten(track) || outcome == Decision::Refunded && lost_a_refund
     }
 
+    /// Whether a rolled-back kernel may have given an answer at `t` from its old disk. It has not begun its next incarnation, and
+    /// another fault may have kept away the only peer that could fence it. That is N1 of the known issues.
+    pub fn may_be_unfenced(&self, workload: &Workload, kernel: usize, t: Micros) -> bool {
+        let Some(loss) = self.lost.get(&kernel).filter(|_| self.state_loss) else { return false };
+        let hides_a_peer = |window: &Window| {
+            let kind = window.fault.map(|fault| workload.faults[fault].get_ref().kind);
+            let is_relevant = if window.kernel == kernel {
+                kind.is_some_and(FaultKind::hits_links)
+            } else {
+                kind != Some(FaultKind::Move)
+            };
+            is_relevant && window.from <= t && loss.began <= window.until
+        };
+        (loss.began..loss.whole_from).contains(&t) && self.windows.iter().any(hides_a_peer)
+    }
+
+    /// Whether a payment is sure to have gone through the hub of the plan. A move takes a while.
+    pub fn knows_its_hub(&self, workload: &Workload, track: &Track) -> bool {
+        let is_move = |fault: usize| workload.faults[fault].get_ref().kind == FaultKind::Move;
+        !self.disturbances(track, track.op.origin).any(|window| window.fault.is_some_and(is_move))
+    }
+
     pub fn needs_what_is_gone(&self, track: &Track) -> bool {
         track.op.kernels().any(|kernel| self.is_gone(kernel))
     }

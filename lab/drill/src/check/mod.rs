@@ -118,7 +118,7 @@ pub struct Checker {
     starts: Vec<Start>,
     tracks: HashMap<u64, Track>,
     /// Answers that go against earlier ones. Whether that is excused is known only at the end.
-    contradictions: Vec<(u64, &'static str, String)>,
+    contradictions: Vec<(u64, Micros, &'static str, String)>,
     escrows: BTreeMap<(usize, usize), EscrowRecord>,
     ledgers: BTreeMap<(usize, usize), LedgerRecord>,
     tables: BTreeMap<usize, Tables>,
@@ -234,6 +234,7 @@ impl Checker {
         if let Some(kind) = kind {
             self.contradictions.push((
                 id,
+                t,
                 kind,
                 format!("operation {id}: {:?}, then {answer:?}", track.answer()),
             ));
@@ -324,11 +325,12 @@ impl Checker {
             vanished,
         };
 
-        for (id, kind, example) in self.contradictions {
+        for (id, t, kind, example) in self.contradictions {
             let excused = run.track(id).is_some_and(|track| match track.answer() {
                 // A bank that was restored must say that it does not know.
                 answer if track.op.kind.is_by_name() => {
                     answer.and_then(Answer::decision).is_some_and(|it| run.faults.may_undo(track, it))
+                        || run.faults.may_be_unfenced(&run.workload, track.op.origin, t)
                 }
                 _ => run.faults.excuses(track, track.op.origin),
             });

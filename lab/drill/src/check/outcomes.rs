@@ -145,7 +145,8 @@ fn fences(run: &Run, findings: &mut Findings) {
         };
         let seen_by_a_peer = |track: &&Track| {
             let committed = track.is_committed() && track.op.kernels().any(|it| it == *kernel);
-            committed && track.op.at > backup + CLOCK_SLACK && track.ended() < Some(restore)
+            let used_it = track.op.hub != Some(*kernel) || run.faults.knows_its_hub(&run.workload, track);
+            committed && used_it && track.op.at > backup + CLOCK_SLACK && track.ended() < Some(restore)
         };
         if let Some(track) = run.tracks.iter().find(seen_by_a_peer) {
             let example = || format!("kernel {kernel} lost operation {}", track.op.id);

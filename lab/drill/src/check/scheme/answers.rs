@@ -135,6 +135,7 @@ pub fn check(run: &Run, paid: &Paid, findings: &mut Findings) {
             (Answer::Declined(code), _) => op.returns.is_some_and(|of| is_return_declined_rightly(of, code)),
             _ => false,
         };
-        findings.require(is_right, 7, "a call to a bank got the wrong answer", example);
+        let is_stale = is_early(answer) && run.faults.may_be_unfenced(&run.workload, op.origin, *ended);
+        findings.require(is_right || is_stale, 7, "a call to a bank got the wrong answer", example);
     }
 }
