@@ -83,6 +83,16 @@ fn open_work_outlasts_the_upgrade_of_any_of_the_vats() {
 }
 
 #[test]
+fn payments_that_come_together_end_alike_beside_any_vat_of_0_7() {
+    for upgraded in (1..8).step_by(2).chain([HUB]) {
+        let world = sandboxed();
+        let scheme = if upgraded == 7 { old_scheme_with(&world, ESCROW) } else { old_scheme(&world) };
+        upgrade(&scheme, upgraded);
+        scheme.end_medley(scheme.begin_medley());
+    }
+}
+
+#[test]
 fn look_alikes_that_0_7_gave_to_two_accounts_can_be_loaded_again_among_a_thousand() {
     let world = sandboxed();
     let scheme = old_scheme(&world);

@@ -14,6 +14,7 @@ mod requests;
 mod returns;
 mod screening;
 mod splits;
+mod together;
 mod traps;
 mod windows;
 
