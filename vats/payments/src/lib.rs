@@ -8,6 +8,7 @@ pub mod bank;
 mod companion;
 pub mod hub;
 mod messages;
+mod parts;
 pub mod screen;
 
 pub use bank::{
@@ -87,13 +88,24 @@ fn is_lasting(error: &Error) -> bool {
 
 /// Another vat's answer. Unless that vat itself has refused, the call may or may not have run, and is to be repeated.
 async fn answer<T: DeserializeOwned>(whom: &str, within: Duration, call: Promise<T>) -> Result<T> {
-    match timeout(within, call).await {
-        Err(_) => Err(for_now("unavailable", format_args!("{whom} has not answered"))),
-        Ok(Err(error)) if error.code() != Some(Code::Threw) => {
-            Err(for_now("unavailable", format_args!("{whom} gave no answer ({error})")))
-        }
-        Ok(answer) => answer,
+    heard(whom, timeout(within, call).await.ok())
+}
+
+/// The same, for one that has been waited for.
+fn heard<T>(whom: &str, answer: Option<Result<T>>) -> Result<T> {
+    match answer {
+        None => Err(silent(whom)),
+        Some(Err(error)) if error.code() != Some(Code::Threw) => Err(no_answer(whom, &error)),
+        Some(answer) => answer,
     }
+}
+
+fn silent(whom: &str) -> Error {
+    for_now("unavailable", format_args!("{whom} has not answered"))
+}
+
+fn no_answer(whom: &str, error: &Error) -> Error {
+    for_now("unavailable", format_args!("{whom} gave no answer ({error})"))
 }
 
 /// As [`answer`], but `None` from a vat of version 0.7 that lacks the method.

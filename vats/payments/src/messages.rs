@@ -57,6 +57,38 @@ pub enum Mode {
     Void,
 }
 
+/// What has become of a transfer in a list.
+#[record]
+pub enum End {
+    /// By this sending, and not by an earlier one.
+    Paid,
+    Ended(Status),
+    Failed(Error),
+    Later(Promise<Status>),
+    /// Nothing was done. It is to be sent by itself.
+    Alone,
+}
+
+/// The code of [`End::alone`]. No client gets it.
+pub const ALONE: &str = "alone";
+
+impl End {
+    /// [`End::Alone`], as the answer to a sending.
+    pub fn alone() -> Error {
+        crate::for_now(ALONE, "this cannot be sent in a list")
+    }
+}
+
+/// What a bank has said to a list of its aliases.
+#[record]
+pub enum Resolved {
+    /// The account of each that it has, if any name that was given matches, and how many milliseconds it took.
+    Accounts(Vec<Option<u64>>, u64),
+    Failed(Error),
+    /// Each is to be looked up by itself.
+    Alone,
+}
+
 /// A payment that has yet to end, as an escrow or a ledger lists it.
 #[record]
 #[derive(Clone)]

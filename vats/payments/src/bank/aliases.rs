@@ -11,7 +11,9 @@ use crate::{
     MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, answer, check_text, companion, for_now,
     hub::SwitchCalls,
     messages::{Checked, Likeness, Relayed, Side},
-    ms_since, refusal,
+    ms_since,
+    parts::MOST_LISTED,
+    refusal,
 };
 
 const TAKEN: &str = "alias_taken";
@@ -103,6 +105,9 @@ fn words(name: &str, joins: fn(char) -> bool) -> Vec<String> {
 
 /// Case, punctuation and the order of words do not count.
 fn compare(given: &str, held: &str) -> Likeness {
+    if given.eq_ignore_ascii_case(held) {
+        return Likeness::Match;
+    }
     let folded = [given, held].map(fold);
     let [given, held] = folded.each_ref().map(|name| {
         [|_| false, |it| it == '.', is_punctuation].map(|joins| {
@@ -276,6 +281,19 @@ impl Bank {
             || self.former_holders.contains(&(self.key_of(alias)?, account)))
     }
 
+    /// For a packed list of aliases, each perhaps with a name.
+    pub(super) fn accounts_of(&self, list: &[u8]) -> Result<Vec<Option<u64>>> {
+        let list = postcard::from_bytes::<Vec<(&str, Option<&str>)>>(list).ok();
+        let list = list.filter(|it| it.len() <= MOST_LISTED).ok_or("this is no list of aliases")?;
+        vatkeep_sdk::declare_items(list.len());
+        let holders = self.aliases.get_many(list.iter().map(|it| key(it.0).unwrap_or_default()));
+        let account = |((alias, name), holder): ((&str, Option<&str>), Option<Holder>)| {
+            let (account, checked) = holder.or_else(|| self.holder(alias).ok())?.check(name).ok()?;
+            (name.is_none() || checked.result == Likeness::Match).then_some(account)
+        };
+        Ok(list.into_iter().zip(holders).map(account).collect())
+    }
+
     pub(super) fn holder(&self, alias: &str) -> Result<Holder> {
         self.aliases
             .get(&self.key_of(alias)?)
@@ -332,14 +350,8 @@ pub(super) async fn look_up(
     let (account, Relayed { result, name, waited_ms }) = answer(THE_HUB, RELAYED, asked).await?;
     if let Some(key) = order {
         let banks_ms = waited_ms.unwrap_or(0);
-        waits::note(bank, key, ledger, "look up the alias", banks_ms);
-        waits::note(
-            bank,
-            key,
-            THE_HUB,
-            "relay the alias's look-up",
-            ms_since(began).saturating_sub(banks_ms),
-        );
+        waits::note(bank, key, ledger, waits::LOOK_UP, banks_ms);
+        waits::note(bank, key, THE_HUB, waits::RELAY, ms_since(began).saturating_sub(banks_ms));
     }
     Ok((Side { ledger: ledger.to_owned(), account }, Checked { result, name }))
 }

@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases, funds_if_any, log,
-    orders::{self, other_terms, outwait, paid_and_pruned, paid_before, refunded_before, send},
+    orders::{self, SETTLING, other_terms, outwait, paid_and_pruned, paid_before, refunded_before, send},
     requests, returns,
     sendings::{IdState, await_id, prospect},
     turns,
@@ -13,24 +13,44 @@ use crate::{
     MAX_ID_BYTES, Refusal, check_text,
     companion::{be_informed, catch_up},
     has_code,
-    messages::{Likeness, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side},
+    messages::{ALONE, Likeness, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status},
     refusal, under_way,
 };
 
 /// An order that has not been stored this long after it came is given up.
-const ARRIVAL: Duration = Duration::from_secs(120);
+pub(super) const ARRIVAL: Duration = Duration::from_secs(120);
 
 impl Bank {
     /// Whether a call may be about to store an order under this key.
     pub(super) fn is_arriving(&self, key: &OrderKey) -> bool {
-        self.arriving.get(key).is_some_and(|(_, until)| Moment::now() < until)
+        self.arriving.get(key).is_some_and(|(_, until)| Moment::now() < until) || self.lots.is_arriving(key)
+    }
+
+    pub(super) fn arrive(&mut self, key: &OrderKey, until: Moment) {
+        self.arriving.insert(key, &(self.arriving.get(key).map_or(1, |it| it.0 + 1), until));
+    }
+
+    pub(super) fn end_arrival(&mut self, key: &OrderKey, has_failed: bool) {
+        if let Some((calls @ 2.., until)) = self.arriving.remove(key) {
+            self.arriving.insert(key, &(calls - 1, until));
+        } else if has_failed && !self.orders.contains(key) {
+            self.waits.remove(key);
+        }
+    }
+
+    /// Whether each has no rows of its own.
+    pub(super) fn are_new(&self, keys: &[OrderKey]) -> Vec<bool> {
+        let (orders, arriving, voided) =
+            (self.orders.get_many(keys), self.arriving.get_many(keys), self.voided.get_many(keys));
+        (0..keys.len())
+            .map(|it| orders[it].is_none() && arriving[it].is_none() && voided[it].is_none())
+            .collect()
     }
 
     /// An order that was refused may be given anew. One that is pending is sent again, as is one that is [paid already](Self::is_paid_unseen).
     pub(super) fn repeat_of(&self, order: &Order) -> Option<Result<Payment>> {
         let kept = self
-            .orders
-            .get(&order.key())
+            .stored(&order.key())
             .filter(|it| it.payment.is_open() || it.payment.outcome.is_final())
             .filter(|it| !self.is_paid_unseen(&it.payment))?;
         Some(match kept.payment.code.as_deref() {
@@ -93,9 +113,21 @@ pub(super) async fn draft(this: Ref<Bank>, order: &Order) -> Result<Kept> {
     }
     let payment =
         Payment::new(order.key(), resolve(this, order).await?, order.amount, order.reference.clone())?;
-    check_text("a ledger's name", &payment.payee.ledger, 64)?;
+    check_ledger(&payment.payee.ledger)?;
     let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
     Ok(Kept { alias, ..Payment { name: order.name.clone(), ..payment }.into() })
+}
+
+pub(super) fn check_ledger(name: &str) -> Result<()> {
+    check_text("a ledger's name", name, 64)
+}
+
+pub(super) fn check_id(id: &str) -> Result<()> {
+    check_text("an ID", id, MAX_ID_BYTES)?;
+    for prefix in [requests::PREFIX, returns::PREFIX] {
+        ensure!(!id.starts_with(prefix), "an ID cannot begin with `{prefix}`");
+    }
+    Ok(())
 }
 
 /// The span in which an order counts as arriving.
@@ -116,21 +148,25 @@ pub(super) async fn receive(
     order: &Order,
     take: impl AsyncFnOnce(Arrival) -> Result<Payment>,
 ) -> Result<Payment> {
-    check_text("an ID", &order.id, MAX_ID_BYTES)?;
-    for prefix in [requests::PREFIX, returns::PREFIX] {
-        ensure!(!order.id.starts_with(prefix), "an ID cannot begin with `{prefix}`");
-    }
+    check_id(&order.id)?;
     let (key, until) = (&order.key(), Moment::now() + ARRIVAL);
-    this.update(|bank| bank.arriving.insert(key, &(bank.arriving.get(key).map_or(1, |it| it.0 + 1), until)));
-    let answer = take(Arrival(until)).await;
-    let has_failed = answer.is_err();
     this.update(|bank| {
-        if let Some((calls @ 2.., until)) = bank.arriving.remove(key) {
-            bank.arriving.insert(key, &(calls - 1, until));
-        } else if has_failed && !bank.orders.contains(key) {
-            bank.waits.remove(key);
-        }
+        bank.spill(key);
+        bank.arrive(key, until);
     });
+    see_through(this, order, until, take).await
+}
+
+/// The same, once it counts as arriving.
+pub(super) async fn see_through(
+    this: Ref<Bank>,
+    order: &Order,
+    until: Moment,
+    take: impl AsyncFnOnce(Arrival) -> Result<Payment>,
+) -> Result<Payment> {
+    let (key, answer) = (&order.key(), take(Arrival(until)).await);
+    let has_failed = answer.is_err();
+    this.update(|bank| bank.end_arrival(key, has_failed));
     let error = match answer {
         Ok(paid @ Payment { outcome: Outcome::Committed, .. }) => return Ok(paid),
         Ok(payment) => {
@@ -168,7 +204,32 @@ pub(super) async fn pay(this: Ref<Bank>, order: &Order, arrival: Arrival) -> Res
     if let Some(repeat) = this.read(|bank| bank.repeat_of(order)) {
         return repeat;
     }
-    let mut kept = draft(this, order).await?;
+    pay_as(this, order, draft(this, order).await?, arrival).await
+}
+
+/// Goes on with an order that left in its lot's list.
+pub(super) async fn follow(
+    this: Ref<Bank>,
+    order: &Order,
+    kept: Kept,
+    (sending, since): (Promise<Status>, Moment),
+    arrival: Arrival,
+) -> Result<Payment> {
+    _ = timeout_at(since + SETTLING, sending).await;
+    // A lot reads no line, so this may be one that came meanwhile, or that of an earlier payment under the ID.
+    let ended = this.update(|bank| bank.known_outcome(&order.key()).inspect(|it| bank.see_paid(it)));
+    if let Some(paid) = ended.filter(|it| it.outcome == Outcome::Committed && it.reference != order.reference)
+    {
+        return Err(paid_before(&paid));
+    }
+    match orders::read_answer(this, &kept, sending, since).await {
+        Err(error) if has_code(&error, &[ALONE, "busy"]) => pay_as(this, order, kept, arrival).await,
+        answer => answer.map(|it| it.0),
+    }
+}
+
+async fn pay_as(this: Ref<Bank>, order: &Order, mut kept: Kept, arrival: Arrival) -> Result<Payment> {
+    let key = &order.key();
     order.queue.map(|it| super::queue::check_deadline(it.deadline)).transpose()?;
     // For an account that the ledger lacks, the hub says at once what is wrong.
     let may_queue = order.queue.is_some()

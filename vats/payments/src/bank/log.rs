@@ -98,6 +98,7 @@ impl Bank {
                     reason,
                 };
                 let kept = Kept { alias, ..payment.into() };
+                self.spill(&kept.payment.key());
                 // Any later state ends an open order.
                 let was_open = self.orders.get(&kept.payment.key()).is_some_and(|it| it.payment.is_open());
                 if outcome != Outcome::Pending || was_open {

@@ -2,12 +2,14 @@
 
 mod aliases;
 mod backlog;
+mod clerk;
 mod errand;
 mod history;
 mod hubs;
 mod intake;
 mod limits;
 mod log;
+mod lots;
 mod meanings;
 mod notices;
 mod orders;
@@ -21,15 +23,18 @@ mod review;
 mod sendings;
 mod service;
 mod survey;
+mod trips;
 mod turns;
 mod waits;
 
 use aliases::Holder;
 pub use aliases::{Alias, Reveal};
+use clerk::Clerk;
 use errand::{Errand, Reviver};
 use history::History;
 pub use history::{Line, Period, Statement};
 pub use hubs::Hubs;
+use lots::Lots;
 use notices::Notices;
 pub use notices::{Notice, NoticePage};
 use orders::{Kept, OrderKey};
@@ -41,7 +46,8 @@ pub use requests::{Request, RequestStatus};
 pub use returns::Return;
 pub(crate) use sendings::IdState;
 use survey::Surveyor;
-use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
+use trips::{Client, Next, Trip};
+use vatkeep_sdk::{Batch, Cancelled, Eventual, Reply, TakeOver, caller, granted, prelude::*};
 pub use waits::Evidence;
 
 use crate::{
@@ -53,7 +59,7 @@ use crate::{
     refusal,
 };
 
-vat!(Bank, BankReader, Counter, Errand, History, Notices, Reviver, Surveyor);
+vat!(Bank, BankReader, Clerk, Counter, Errand, History, Notices, Reviver, Surveyor);
 
 pub(crate) const GRANT: &str = "bank";
 const THE_HUB: &str = "the hub";
@@ -72,6 +78,9 @@ pub struct Bank {
     aliases: Map<String, Holder>,
     revoked: Map<u64, ()>,
     orders: Map<OrderKey, Kept>,
+    #[section]
+    #[serde(skip)]
+    lots: Lots,
     /// The IDs of open orders: those that are queued, those that are requested, and both by account and deadline.
     queue: Map<Turn, String>,
     requested: Map<OrderKey, ()>,
@@ -326,6 +335,7 @@ impl Vat for Bank {
             sent,
             ended,
             other_hubs: Map::new(),
+            lots: Lots::default(),
             arriving: Map::new(),
             sendings: Map::new(),
             addresses: Map::new(),
@@ -385,11 +395,17 @@ impl Vat for Bank {
         Ok(())
     }
 
-    fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
+    fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         match call.method {
             "work" => this.wake_at_group_end(),
             "step" => call.target.cast::<Errand>().wake_at_group_end(),
             "revive" => call.target.cast::<Reviver>().wake_at_group_end(),
+            "serve" => call.target.cast::<Clerk>().wake_at_group_end(),
+            "paying_many" => clerk::carry(this, call.args.take("trip")?),
+            "paying" => {
+                clerk::carry(this, call.args.take::<Trip>("trip")?.without_client());
+                return Ok(Reply::new(&Promise::<Payment>::rejected(crate::cancelled("pay"))));
+            }
             method => return Err(crate::cancelled(method)),
         }
         Ok(Reply::new(&()))
@@ -438,12 +454,40 @@ impl Bank {
     }
 
     /// Answers with the outcome, or once the directory has an order for the queue. It may be repeated.
-    pub async fn pay(this: Ref<Self>, order: Order) -> Result<Payment> {
-        match payrolls::is_row(&order) {
-            true => payrolls::receive(this, &order, None).await,
-            false => {
-                intake::receive(this, &order, async |arrival| intake::pay(this, &order, arrival).await).await
-            }
+    pub async fn pay(this: Ref<Self>, order: Order) -> Result<Eventual<Payment>> {
+        if let Some(trip) =
+            this.update(|bank| bank.begin_trip(this, [(0, &order)].into_iter(), Client::Caller))
+        {
+            tail!(Self::paying(this, trip));
+        }
+        let take = async |arrival| intake::pay(this, &order, arrival).await;
+        Ok(Eventual::Now(match payrolls::is_row(&order) {
+            true => payrolls::receive(this, &order, None).await?,
+            false => intake::receive(this, &order, take).await?,
+        }))
+    }
+
+    #[batch(pay)]
+    async fn pay_many(this: Ref<Self>, batch: Batch<(Order,), Payment>) {
+        let (items, client) = (&batch.items, Client::Batch(batch.answers));
+        let orders = || items.iter().map(|it| (it.place, &it.args.0));
+        if let Some(trip) = this.update(|bank| bank.begin_trip(this, orders(), client)) {
+            tail!(Self::paying_many(this, trip));
+        }
+    }
+
+    async fn paying(this: Ref<Self>, trip: Trip) -> Result<Eventual<Payment>> {
+        trip.wait().await;
+        match this.update(|bank| bank.carry_on(this, &trip)) {
+            Next::Wait(trip) => tail!(Self::paying(this, trip)),
+            end => Ok(end.into_answer()),
+        }
+    }
+
+    async fn paying_many(this: Ref<Self>, trip: Trip) {
+        trip.wait().await;
+        if let Next::Wait(trip) = this.update(|bank| bank.carry_on(this, &trip)) {
+            tail!(Self::paying_many(this, trip));
         }
     }
 
@@ -734,6 +778,11 @@ impl Counter {
 
     pub async fn find(this: Ref<Self>, alias: String, name: Option<String>) -> Result<(u64, Checked)> {
         called_by_hub(this).await?.read(|bank| bank.holder(&alias)?.check(name.as_deref()))
+    }
+
+    /// The account of each of these packed aliases, if it has one, and any name that is given matches.
+    pub async fn resolve_all(this: Ref<Self>, aliases: Bytes) -> Result<Vec<Option<u64>>> {
+        called_by_hub(this).await?.read(|bank| bank.accounts_of(&aliases))
     }
 
     pub async fn present(this: Ref<Self>, from: String, demand: Demand) -> Result<RequestState> {

@@ -4,25 +4,29 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Line, NO_HUB, THE_HUB, log,
+    Bank, Line, NO_HUB, THE_HUB,
+    clerk::{self, Forwarding},
+    log,
     sendings::{IdState, id_state, prospect},
     waits,
 };
 use crate::{
-    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Refusal, answer, check_text,
+    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Refusal, check_text,
     companion::{be_informed, catch_up},
-    has_code,
+    has_code, heard,
     hub::{self, Switch, SwitchCalls},
     is_lasting,
     messages::{
-        DECLINED, EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP, TOO_OLD,
-        Transfer, VOIDED,
+        ALONE, DECLINED, EXPIRED, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status, TIME_IS_UP,
+        TOO_OLD, Transfer, VOIDED,
     },
-    ms_since, refusal, under_way,
+    ms_since,
+    parts::{MOST_LISTED, Parts},
+    refusal, under_way,
 };
 
 /// Longer than the hub gives a settlement.
-const SETTLING: Duration = Duration::from_secs(70);
+pub(super) const SETTLING: Duration = Duration::from_secs(70);
 /// A call may await only so often, and each notice wakes one that waits for a payment.
 const WAKE_GAP: Duration = Duration::from_millis(200);
 
@@ -180,8 +184,7 @@ impl Bank {
         Status { outcome, mut code, mut reason }: Status,
     ) -> Payment {
         let (key, terms) = (sent.payment.key(), |it: &Kept| (it.payment.payee.clone(), it.payment.amount));
-        let earlier =
-            self.orders.get(&key).filter(|it| it.payment.is_open() || it.payment.outcome.is_final());
+        let earlier = self.take_up(&key).filter(|it| it.payment.is_open() || it.payment.outcome.is_final());
         self.sendings.remove(&key);
         // Another order under this ID learns its own fate from the escrow.
         let is_another = earlier.as_ref().is_some_and(|it| terms(it) != terms(sent));
@@ -233,13 +236,24 @@ impl Bank {
 
     /// Ends an order whose answer was lost, as in a restore.
     pub(super) fn see_order_paid(&mut self, line: &Line) {
-        if let Some(kept) = line.id.clone().and_then(|id| self.orders.get(&(line.account, id)))
+        if let (Some(id), Some(payee)) = (&line.id, &line.payee) {
+            self.see_debit(&(line.account, id.clone()), payee, line.amount.saturating_neg(), &line.reference);
+        }
+    }
+
+    pub(super) fn see_paid(&mut self, paid: &Payment) {
+        if paid.outcome == Outcome::Committed {
+            self.see_debit(&paid.key(), &paid.payee, paid.amount, &paid.reference);
+        }
+    }
+
+    fn see_debit(&mut self, key: &OrderKey, payee: &Side, amount: i64, reference: &Option<String>) {
+        if let Some(kept) = self.orders.get(key)
             && !kept.payment.outcome.is_final()
-            && (Some(&kept.payment.payee), -kept.payment.amount) == (line.payee.as_ref(), line.amount)
+            && (&kept.payment.payee, kept.payment.amount) == (payee, amount)
         {
             // A repeat with another reference may be the one that was paid.
-            let kept =
-                Kept { payment: Payment { reference: line.reference.clone(), ..kept.payment }, ..kept };
+            let kept = Kept { payment: Payment { reference: reference.clone(), ..kept.payment }, ..kept };
             self.end_order(&kept, Status { outcome: Outcome::Committed, code: None, reason: None });
         }
     }
@@ -261,12 +275,61 @@ impl Bank {
 
     /// A pending one is forgotten once each of its sendings is known to have done nothing.
     pub(super) fn order(&self, key: &OrderKey) -> Option<Kept> {
-        self.orders.get(key).filter(|it| it.payment.outcome != Outcome::Pending || self.is_in_doubt(key))
+        self.stored(key).filter(|it| it.payment.outcome != Outcome::Pending || self.is_in_doubt(key))
+    }
+
+    pub(super) fn stored(&self, key: &OrderKey) -> Option<Kept> {
+        self.orders.get(key).or_else(|| self.lots.order(key))
+    }
+
+    /// The same, for one that is about to be changed.
+    fn take_up(&mut self, key: &OrderKey) -> Option<Kept> {
+        self.orders.get(key).or_else(|| {
+            self.spill(key);
+            self.stored(key)
+        })
     }
 
     fn dispatch(&mut self, kept: &Kept, mode: Mode) -> Result<Promise<Status>> {
+        let hub = self.hub.clone().ok_or(NO_HUB)?;
+        let answer =
+            granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).transfer(self.let_leave(kept, mode)?);
+        self.note_sending(&kept.payment.key(), hub, answer);
+        Ok(answer)
+    }
+
+    /// Sends orders in as few messages as it can, and in this order. Any answer but a status is for [`hear`].
+    #[expect(dead_code, reason = "queues and payrolls have yet to send lists")]
+    pub(super) fn dispatch_all(
+        &mut self,
+        this: Ref<Self>,
+        orders: &[Kept],
+        mode: Mode,
+    ) -> Vec<Result<Promise<Status>>> {
+        let Some(hub) = self.hub.clone() else { return vec![Err(NO_HUB.into()); orders.len()] };
+        let mut answers = Vec::with_capacity(orders.len());
+        for orders in orders.chunks(MOST_LISTED) {
+            let (mut transfers, mut open) = (Vec::new(), Vec::new());
+            answers.extend(orders.iter().map(|kept| {
+                transfers.push(self.let_leave(kept, mode)?);
+                let (answer, resolver) = Promise::open_until(Time::NEVER);
+                open.push((open.len() as u8, resolver));
+                self.note_sending(&kept.payment.key(), hub.clone(), answer);
+                Ok(answer)
+            }));
+            if !open.is_empty() {
+                let call = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).transfer_all(transfers);
+                clerk::forward(this, Forwarding { parts: Parts::of(call), open });
+            }
+        }
+        answers
+    }
+
+    /// Stores an order that is new, and returns what the hub is to get.
+    fn let_leave(&mut self, kept: &Kept, mode: Mode) -> Result<Transfer> {
         let Payment { id, account, payee, amount, reference, deadline, outcome, .. } = kept.payment.clone();
-        let (key, hub) = (kept.payment.key(), self.hub.clone().ok_or(NO_HUB)?);
+        let key = kept.payment.key();
+        self.spill(&key);
         let stored = self.order(&key).filter(|it| it.payment.outcome != Outcome::Refused);
         let has_ended = kept.payment.is_open()
             && stored.as_ref().is_some_and(|it| it.payment.outcome == Outcome::Refunded);
@@ -283,10 +346,7 @@ impl Bank {
             // It has been refused since it was read.
             return Err(under_way(&id));
         }
-        let transfer = Transfer { id, account, payee, amount, reference, deadline, mode };
-        let answer = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).transfer(transfer);
-        self.note_sending(&key, hub, answer);
-        Ok(answer)
+        Ok(Transfer { id, account, payee, amount, reference, deadline, mode })
     }
 }
 
@@ -298,10 +358,32 @@ pub(super) async fn send(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<Pay
 /// Also says whether the outcome is the hub's own word, and so is true of its names for ledgers.
 pub(super) async fn send_and_ask(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Result<(Payment, bool)> {
     be_informed(bank).await?;
+    read_answer(bank, kept, bank.update(|bank| bank.dispatch(kept, mode))?, Moment::now()).await
+}
+
+/// The same, for an order that has left in a list.
+#[expect(dead_code, reason = "queues and payrolls have yet to send lists")]
+pub(super) async fn hear(
+    bank: Ref<Bank>,
+    kept: &Kept,
+    mode: Mode,
+    sending: Promise<Status>,
+) -> Result<(Payment, bool)> {
+    match read_answer(bank, kept, sending, Moment::now()).await {
+        Err(error) if has_code(&error, &[ALONE]) => send_and_ask(bank, kept, mode).await,
+        answer => answer,
+    }
+}
+
+pub(super) async fn read_answer(
+    bank: Ref<Bank>,
+    kept: &Kept,
+    sending: Promise<Status>,
+    since: Moment,
+) -> Result<(Payment, bool)> {
     let key = &kept.payment.key();
-    let began = Moment::now();
-    let answer = answer(THE_HUB, SETTLING, bank.update(|bank| bank.dispatch(kept, mode))?).await;
-    waits::note(bank, key, THE_HUB, "settle it", ms_since(began));
+    let answer = heard(THE_HUB, timeout_at(since + SETTLING, sending).await.ok());
+    waits::note(bank, key, THE_HUB, waits::SETTLE, ms_since(since));
     let is_hubs_word = answer.is_ok();
     let status = match answer {
         Ok(status) => status,
@@ -471,7 +553,7 @@ pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Res
 impl Bank {
     /// A payment that has ended for good, by this vat's record or by the statement.
     pub(super) fn known_outcome(&self, key: &OrderKey) -> Option<Payment> {
-        self.orders.get(key).map(|kept| kept.payment).filter(|it| it.outcome.is_final()).or_else(|| {
+        self.stored(key).map(|kept| kept.payment).filter(|it| it.outcome.is_final()).or_else(|| {
             let mut debits =
                 self.history.read(|history| history.lines_of(&key.1, key.0, super::history::Kind::Debits));
             let amount = debits.iter().try_fold(0_i64, |sum, line| sum.checked_sub(line.amount))?;

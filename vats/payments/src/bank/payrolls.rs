@@ -36,7 +36,7 @@ const PROBING: Duration = Duration::from_secs(2);
 /// A payroll's name, and its payee's account and ledger. A ledger may have several names.
 pub(super) type Claim = (String, u64, String);
 
-fn payroll_of(id: &str) -> Option<&str> {
+pub(super) fn payroll_of(id: &str) -> Option<&str> {
     let (name, row) = id.rsplit_once('/')?;
     let is_row = row.len() == 16 && row.bytes().all(|it| it.is_ascii_hexdigit());
     is_row.then_some(name)

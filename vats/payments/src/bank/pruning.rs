@@ -40,7 +40,7 @@ impl Bank {
                 None => self.prune_request(id),
             }
         }
-        let is_done = self.drop_spent_notes() && old.is_empty();
+        let is_done = self.drop_spent_notes() && old.is_empty() && self.lots.prune(before);
         is_done && self.history.update(|it| it.prune(before)) && self.notices.update(|it| it.prune(before))
     }
 

@@ -33,6 +33,16 @@ pub(super) struct Sending {
     answer: Option<Promise<Status>>,
 }
 
+/// For the failure of a sending's call.
+pub(super) fn did_not_run(error: &Error) -> bool {
+    error.code() != Some(Code::Threw) && error.effect() == Some(Effect::DidNotRun)
+}
+
+/// For a hub's own refusal.
+pub(super) fn is_in_doubt_after(error: &Error) -> bool {
+    has_code(error, &["under_way", "unavailable"])
+}
+
 impl Bank {
     /// The sendings that may have paid, or may yet, newest first.
     fn doubts(&self, key: &OrderKey) -> Vec<Sending> {
@@ -43,10 +53,8 @@ impl Bank {
                 _ if heard.contains(hub) => return false,
                 None => (true, false),
                 Some(Ok(_)) => (true, true),
-                Some(Err(error)) if error.code() != Some(Code::Threw) => {
-                    [error.effect() != Some(Effect::DidNotRun); 2].into()
-                }
-                Some(Err(error)) if has_code(&error, &["under_way", "unavailable"]) => (true, true),
+                Some(Err(error)) if error.code() != Some(Code::Threw) => [!did_not_run(&error); 2].into(),
+                Some(Err(error)) if is_in_doubt_after(&error) => (true, true),
                 Some(Err(error)) => {
                     (false, is_lasting(&error) || has_code(&error, &["insufficient_funds", "over_limit"]))
                 }
@@ -58,7 +66,7 @@ impl Bank {
     }
 
     pub(super) fn is_in_doubt(&self, key: &OrderKey) -> bool {
-        !self.doubts(key).is_empty()
+        !self.doubts(key).is_empty() || self.lots.order(key).is_some_and(|it| !it.payment.outcome.is_final())
     }
 
     /// Whether the present hub has yet to answer a sending.

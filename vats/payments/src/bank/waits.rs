@@ -10,6 +10,10 @@ const SLOW_MS: u64 = 250;
 /// Of one payment.
 const MOST_KEPT: usize = 8;
 
+pub(super) const LOOK_UP: &str = "look up the alias";
+pub(super) const RELAY: &str = "relay the alias's look-up";
+pub(super) const SETTLE: &str = "settle it";
+
 #[record(compact)]
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct Wait {
@@ -35,6 +39,11 @@ pub struct Standing {
     pub outcome: Outcome,
 }
 
+/// Zero, unless it is long enough to keep.
+pub(super) fn if_slow(ms: u64) -> u64 {
+    if ms < SLOW_MS { 0 } else { ms }
+}
+
 pub(super) fn note(bank: Ref<Bank>, key: &OrderKey, whom: &str, what: &str, ms: u64) {
     if ms < SLOW_MS {
         return;
@@ -51,6 +60,10 @@ pub(super) fn note(bank: Ref<Bank>, key: &OrderKey, whom: &str, what: &str, ms: 
 impl Bank {
     pub(super) fn evidence_of(&self, key: &OrderKey) -> Option<Evidence> {
         let status = Standing { id: key.1.clone(), outcome: self.order(key)?.payment.outcome };
-        Some(Evidence { status, account: key.0, waits: self.waits.get(key)? })
+        Some(Evidence {
+            status,
+            account: key.0,
+            waits: self.lots.waits(key).or_else(|| self.waits.get(key))?,
+        })
     }
 }

@@ -2,12 +2,14 @@
 //!
 //! Banks call it by its grant, so nothing has to be passed again after a restore. A bank can debit only its own ledger.
 
+mod lists;
 mod moves;
 mod requests;
 mod scheme;
 mod transfers;
 mod windows;
 
+use lists::{Asking, Paying, Relay};
 pub(crate) use moves::CONNECTING;
 pub(crate) use scheme::MOST_HUBS;
 use scheme::Peer;
@@ -20,11 +22,13 @@ use crate::{
     bank::{self, Counter, CounterCalls, IdState},
     check_address, check_text,
     companion::{self, Companion, Deed, Place, Reading, admit, be_informed, catch_up},
-    messages::{Checked, Demand, Relayed, RequestState, Side, Status, Transfer, Unended},
-    ms_since, refusal,
+    messages::{Checked, Demand, End, Relayed, RequestState, Resolved, Side, Status, Transfer, Unended},
+    ms_since,
+    parts::Part,
+    refusal,
 };
 
-vat!(Hub, HubReader, Peer, Switch, Windows);
+vat!(Hub, HubReader, Peer, Relay, Switch, Windows);
 
 pub(crate) const GRANT: &str = "hub";
 /// It is a part of a request's settlement ID.
@@ -398,6 +402,26 @@ impl Switch {
     pub async fn transfer(this: Ref<Self>, transfer: Transfer) -> Result<Status> {
         let (hub, bank) = called(this).await?;
         transfers::make(hub, &bank, &transfer).await
+    }
+
+    /// They come to the escrow in this order.
+    pub async fn transfer_all(this: Ref<Self>, transfers: Vec<Transfer>) -> Result<Part<End>> {
+        let (hub, bank) = called(this).await?;
+        lists::transfer_all(this, hub, bank, transfers).await
+    }
+
+    async fn transferring(this: Ref<Self>, paying: Paying) -> Result<Part<End>> {
+        Ok(paying.next_part(this.read(|it| it.hub)).await)
+    }
+
+    /// Passes each packed list of aliases to the bank that it names.
+    pub async fn resolve_all(this: Ref<Self>, lists: Vec<(String, Bytes)>) -> Result<Part<Resolved>> {
+        let (hub, bank) = called(this).await?;
+        lists::resolve_all(this, hub, bank, lists).await
+    }
+
+    async fn resolving(this: Ref<Self>, asking: Asking) -> Result<Part<Resolved>> {
+        Ok(asking.next_part(this.read(|it| it.hub)).await)
     }
 
     /// Fails as a transfer to that ledger would, before it came to the escrow.

@@ -20,6 +20,8 @@ use crate::{
 };
 
 const TIMEOUT_MS: u64 = 60_000;
+/// How long after its timeout a settlement's answer is waited for.
+pub(super) const GRACE_MS: u64 = 2000;
 /// No ledger can open it.
 const NO_ACCOUNT: u64 = u64::MAX;
 
@@ -38,6 +40,38 @@ struct Leg {
     ledger: Ref,
     account: u64,
     amount: i64,
+}
+
+impl Transfer {
+    /// `None` if it is to be voided.
+    pub(super) fn time_to_pay(&self, now: Time) -> Option<u64> {
+        let left_ms = self.deadline.map_or(TIMEOUT_MS, |it| it.0.saturating_sub(now.0).min(TIMEOUT_MS));
+        (self.mode != Mode::Void && left_ms > 0).then_some(left_ms)
+    }
+}
+
+/// Those of a transfer's settlement that differ if it voids the ID. The payee's ledger is then the payer's.
+pub(super) struct Terms {
+    pub is_void: bool,
+    pub account: u64,
+    pub amount: i64,
+    pub reference: Option<String>,
+    pub timeout_ms: u64,
+    pub may_wait: bool,
+}
+
+impl Terms {
+    /// With no time to pay in, it voids the ID.
+    pub fn of(transfer: &Transfer, pay_within_ms: Option<u64>) -> Self {
+        let is_void = pay_within_ms.is_none();
+        let (account, amount, reference) = match is_void {
+            true => (NO_ACCOUNT, 1, Some(VOIDED.to_owned())),
+            false => (transfer.payee.account, transfer.amount, transfer.reference.clone()),
+        };
+        let (timeout_ms, may_wait) =
+            (pay_within_ms.unwrap_or(TIMEOUT_MS), transfer.mode == Mode::Offer && !is_void);
+        Self { is_void, account, amount, reference, timeout_ms, may_wait }
+    }
 }
 
 /// The status of a settlement that has the ID, and is not known to have the same terms.
@@ -62,6 +96,26 @@ async fn teller(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
     })?;
     hub.update(|hub| hub.home_tellers.insert(ledger, &teller));
     Ok(teller)
+}
+
+/// The same for each of these ledgers, if it has one. It waits for the escrow once at most.
+pub(super) async fn home_tellers(hub: Ref<Hub>, escrow: Ref, ledgers: &[&str]) -> Vec<Option<Ref>> {
+    let is_name = |it: &str| check_text("a ledger's name", it, 64).is_ok();
+    let find = |hub: &Hub, it: &str| is_name(it).then(|| hub.home_tellers.get(it)).flatten();
+    let mut tellers = hub.read(|hub| Vec::from_iter(ledgers.iter().map(|it| find(hub, it))));
+    let lacking =
+        Vec::from_iter((0..ledgers.len()).filter(|it| tellers[*it].is_none() && is_name(ledgers[*it])));
+    if lacking.is_empty() {
+        return tellers;
+    }
+    let asked = Vec::from_iter(lacking.iter().map(|it| escrow.call::<Ref>("home_teller", (ledgers[*it],))));
+    for (place, teller) in
+        lacking.into_iter().zip(timeout(PATIENCE, join_all(&asked)).await.unwrap_or_default())
+    {
+        tellers[place] =
+            teller.ok().inspect(|it| hub.update(|hub| hub.home_tellers.insert(ledgers[place], it)));
+    }
+    tellers
 }
 
 async fn teller_of_all(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
@@ -114,7 +168,7 @@ pub(super) async fn vet(hub: Ref<Hub>, ledger: &str) -> Result<()> {
 pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Result<Status> {
     ensure!(transfer.amount > 0, "an amount must be above zero");
     let (escrow, ref own) = escrow_and_name(hub, bank)?;
-    let (tellers, left_ms) = match prepare(hub, escrow, bank, own, transfer).await {
+    let (tellers, within_ms) = match prepare(hub, escrow, bank, own, transfer).await {
         Ok(prepared) => prepared,
         Err(error) => {
             let is_open = status_of(escrow, own, transfer.account, &transfer.id)
@@ -123,14 +177,14 @@ pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Resu
             return Err(if is_open { under_way(&transfer.id) } else { error });
         }
     };
-    let (mut payer, is_void) = (tellers[0], left_ms == 0);
-    let mut answer = settle(escrow, own, tellers, transfer, (!is_void).then_some(left_ms)).await;
+    let (mut payer, is_void) = (tellers[0], within_ms.is_none());
+    let mut answer = settle(escrow, own, tellers, transfer, within_ms).await;
     // Version 0.6 paid from split-off accounts too, and a repeat gets that outcome.
     if answer.as_ref().is_err_and(|error| has_code(error, &["not_allowed"]))
         && has_ended_at_split_off_ledger(escrow, own, transfer).await?
     {
         payer = teller_of_all(hub, escrow, own).await?;
-        answer = settle(escrow, own, [payer, tellers[1]], transfer, (!is_void).then_some(left_ms)).await;
+        answer = settle(escrow, own, [payer, tellers[1]], transfer, within_ms).await;
     }
     // An ID that has ended cannot pay again, so it is safe to ask whether it ended in the other form.
     if answer.as_ref().is_err_and(|error| has_code(error, &["id_used", PAID_BEFORE])) {
@@ -138,6 +192,11 @@ pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Resu
         answer = settle(escrow, own, tellers, transfer, is_void.then_some(TIMEOUT_MS)).await;
     }
     answer
+}
+
+/// Whether [`make`] goes on after this answer to its first settlement.
+pub(super) fn may_have_another_form(error: &Error) -> bool {
+    has_code(error, &["not_allowed", "id_used", PAID_BEFORE])
 }
 
 pub(super) async fn split_off_id_state(
@@ -169,15 +228,11 @@ async fn prepare(
     bank: &str,
     own: &str,
     transfer: &Transfer,
-) -> Result<([Ref; 2], u64)> {
-    let left_ms = || match transfer.mode {
-        Mode::Void => 0,
-        _ => transfer.deadline.map_or(TIMEOUT_MS, |it| it.0.saturating_sub(now().0).min(TIMEOUT_MS)),
-    };
+) -> Result<([Ref; 2], Option<u64>)> {
     let payer = teller(hub, escrow, own).await?;
-    let prepared = match left_ms() {
-        0 => ([payer; 2], 0),
-        _ => ([payer, teller(hub, escrow, &transfer.payee.ledger).await?], left_ms()),
+    let prepared = match transfer.time_to_pay(now()) {
+        None => ([payer; 2], None),
+        _ => ([payer, teller(hub, escrow, &transfer.payee.ledger).await?], transfer.time_to_pay(now())),
     };
     check_member(hub, bank, own).map(|()| prepared)
 }
@@ -190,39 +245,46 @@ async fn settle(
     transfer: &Transfer,
     pay_within_ms: Option<u64>,
 ) -> Result<Status> {
-    let (id, is_void) = (&transfer.id, pay_within_ms.is_none());
-    let (ledger, account, amount) =
-        if is_void { (payer, NO_ACCOUNT, 1) } else { (payee, transfer.payee.account, transfer.amount) };
-    let may_wait = transfer.mode == Mode::Offer && !is_void;
+    let Terms { is_void, account, amount, reference, timeout_ms, may_wait } =
+        Terms::of(transfer, pay_within_ms);
     let legs = vec![
         Leg { ledger: payer, account: transfer.account, amount: -amount },
-        Leg { ledger, account, amount },
+        Leg { ledger: if is_void { payer } else { payee }, account, amount },
     ];
-    let reference = if is_void { Some(VOIDED.to_owned()) } else { transfer.reference.clone() };
-    let timeout_ms = pay_within_ms.unwrap_or(TIMEOUT_MS);
-    let settlement = Settlement { id: id.clone(), legs, timeout_ms, reference, may_wait, id_per_payer: true };
+    let id = transfer.id.clone();
+    let settlement = Settlement { id, legs, timeout_ms, reference, may_wait, id_per_payer: true };
     let mut settling = escrow.call::<Status>("settle", (&settlement,));
-    // A refund's answer waits for a payee's ledger that is cut off. A repeat's does not, and unlike a status it compares the terms.
-    if timeout(Duration::from_millis(timeout_ms + 2000), settling).await.is_err() {
-        status_of(escrow, own, transfer.account, &transfer.id)
-            .await?
-            .filter(|it| it.outcome.is_final())
-            .ok_or_else(|| under_way(id))?;
+    if timeout(Duration::from_millis(timeout_ms + GRACE_MS), settling).await.is_err() {
+        check_has_ended(escrow, own, transfer).await?;
         settling = escrow.call("settle", (&settlement,));
     }
-    // Unlike the escrow's own silence, this concerns only the payments that need that link.
-    if let Some(Err(error)) = settling.settled()
-        && error.code() == Some(Code::OutboxFull)
-        && error.is_backpressure()
-    {
-        return Err(for_now(
-            LEDGER_UNAVAILABLE,
-            format_args!("a ledger is out of the escrow's reach ({error})"),
-        ));
+    match settling.settled() {
+        Some(Err(error)) if is_out_of_reach(&error) => read(transfer, is_void, Err(error)),
+        _ => read(transfer, is_void, answer("the escrow", PATIENCE, settling).await),
     }
+}
+
+/// A refund's answer waits for a payee's ledger that is cut off. A repeat's does not, and unlike a status it compares the terms.
+pub(super) async fn check_has_ended(
+    escrow: Ref,
+    own: &str,
+    Transfer { id, account, .. }: &Transfer,
+) -> Result<()> {
+    let status = status_of(escrow, own, *account, id).await?;
+    status.filter(|it| it.outcome.is_final()).map(drop).ok_or_else(|| under_way(id))
+}
+
+/// Unlike the escrow's own silence, this concerns only the payments that need that link.
+fn is_out_of_reach(error: &Error) -> bool {
+    error.code() == Some(Code::OutboxFull) && error.is_backpressure()
+}
+
+/// The escrow's answer, as a bank gets it.
+pub(super) fn read(transfer: &Transfer, is_void: bool, answer: Result<Status>) -> Result<Status> {
+    let id = &transfer.id;
     let refund =
         |code: &str, reason| Ok(Status { outcome: Outcome::Refunded, code: Some(code.to_owned()), reason });
-    match answer("the escrow", PATIENCE, settling).await {
+    match answer {
         Ok(Status { outcome: Outcome::Refunded, .. }) if is_void && transfer.mode == Mode::Void => {
             refund(VOIDED, None)
         }
@@ -231,6 +293,9 @@ async fn settle(
             _ => refund(VOIDED, None),
         },
         Ok(status) => Some(status).filter(|it| it.outcome.is_final()).ok_or_else(|| under_way(id)),
+        Err(error) if is_out_of_reach(&error) => {
+            Err(for_now(LEDGER_UNAVAILABLE, format_args!("a ledger is out of the escrow's reach ({error})")))
+        }
         Err(error) => match error.data::<Other>() {
             Some(Other { outcome: Outcome::Committed, .. }) => Err(refusal(PAID_BEFORE, error.message())),
             Some(Other { outcome: Outcome::Refunded, pruned: true }) => {

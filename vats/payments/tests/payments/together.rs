@@ -99,7 +99,9 @@ fn a_cancellation_at_any_step_says_what_became_of_the_payment() {
 
 #[test]
 fn a_crash_of_any_kernel_at_any_step_changes_no_outcome() {
-    for (victim, steps) in [NORTH, SOUTH, HUB].into_iter().flat_map(|it| (0..24).map(move |steps| (it, steps))) {
+    for (victim, steps) in
+        [NORTH, SOUTH, HUB].into_iter().flat_map(|it| (0..24).map(move |steps| (it, steps)))
+    {
         let world = World::new();
         let scheme = Scheme::new(&world);
         let paying = scheme.begin_medley();
@@ -141,12 +143,18 @@ fn a_bank_that_is_away_holds_up_only_its_own() {
         scheme.pay(0, "first", "bo@south", 1);
         world.cut(scheme.centre.kernel, scheme.kernels[1]);
         let kinds = |id: &str| {
-            [order(id, "cy@west", 1), order_to(id, "west", 1, 1), order(id, "bo@south", 1), order_to(id, "south", 1, 1)]
+            [
+                order(id, "cy@west", 1),
+                order_to(id, "west", 1, 1),
+                order(id, "bo@south", 1),
+                order_to(id, "south", 1, 1),
+            ]
         };
         let paying = scheme.pay_together((0..200).map(|nth| kinds(&nth.to_string())[nth % 4].clone()));
         world.advance(Duration::from_millis(100));
         assert!(paying.iter().enumerate().all(|(nth, it)| it.poll().is_some() == (nth % 4 < 2)));
-        let shown = ["0", "3"].map(|id| fate(scheme.banks[0].payment(1, id, None).wait().map(Option::unwrap)));
+        let shown =
+            ["0", "3"].map(|id| fate(scheme.banks[0].payment(1, id, None).wait().map(Option::unwrap)));
         assert_eq!(shown, ["committed", "pending"]);
         world.advance(if is_healed_in_time { Duration::from_secs(3) } else { 4 * A_WHILE });
         world.heal();
@@ -154,11 +162,16 @@ fn a_bank_that_is_away_holds_up_only_its_own() {
             true => ["committed"; 4],
             false => ["committed", "committed", "later: unavailable", "refunded timed_out"],
         };
-        paying.into_iter().enumerate().for_each(|(nth, it)| assert_eq!(fate(it.wait()), ends[nth % 4], "{nth}"));
+        paying
+            .into_iter()
+            .enumerate()
+            .for_each(|(nth, it)| assert_eq!(fate(it.wait()), ends[nth % 4], "{nth}"));
         world.advance(A_WHILE);
         let south = if is_healed_in_time { 101 } else { 1 };
         assert_eq!(scheme.balances(), [OPENING - 100 - south, OPENING + south, OPENING + 100]);
-        let waited = |id| scheme.banks[0].evidence(id, Some(Side { ledger: "north".into(), account: 1 })).wait().unwrap();
+        let waited = |id| {
+            scheme.banks[0].evidence(id, Some(Side { ledger: "north".into(), account: 1 })).wait().unwrap()
+        };
         assert_eq!((waited("0"), waited("3").unwrap().waits[0].what.as_str()), (None, "settle it"));
         assert_eq!(waited("2").map(|it| it.waits[0].whom.clone()), is_healed_in_time.then(|| "south".into()));
     }
@@ -171,7 +184,8 @@ fn a_prune_deletes_those_that_ended_before_its_time_and_no_other() {
     let bank = scheme.banks[0];
     scheme.pay(0, "first", "bo@south", 1);
     world.cut(scheme.centre.kernel, scheme.kernels[1]);
-    let orders = [order("early", "cy@west", 5000), order("paid", "cy@west", 1), order("late", "bo@south", 5000)];
+    let orders =
+        [order("early", "cy@west", 5000), order("paid", "cy@west", 1), order("late", "bo@south", 5000)];
     let paying = scheme.pay_together(orders);
     world.advance(Duration::from_secs(2));
     let (between, shown) = (world.now(), |id| fate(bank.payment(1, id, None).wait().map(Option::unwrap)));
@@ -181,7 +195,10 @@ fn a_prune_deletes_those_that_ended_before_its_time_and_no_other() {
     paying.into_iter().for_each(|it| _ = it.wait().unwrap());
     while !bank.prune(between).wait().unwrap() {}
     let ids = ["early", "paid", "late"];
-    assert_eq!(ids.map(shown), ["error: refunded_before", "error: paid_before", "refunded insufficient_funds"]);
+    assert_eq!(
+        ids.map(shown),
+        ["error: refunded_before", "error: paid_before", "refunded insufficient_funds"]
+    );
     scheme.prune_bank(0);
     assert_eq!(shown("late"), "error: refunded_before");
 }

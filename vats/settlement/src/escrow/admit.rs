@@ -1,9 +1,9 @@
 //! Taking many clients' settlements in one crank. Each new ID gets a try, as it would [alone](super::settle), and they share their
 //! rows, their messages and their flights. A repeat or a deal may need a call of its own, so it is left to the ordinary method.
 
-use std::cell::Cell;
+use std::{borrow::Borrow, cell::Cell};
 
-use vatkeep_sdk::{Batch, Item, Replies, prelude::*};
+use vatkeep_sdk::{Batch, Replies, prelude::*};
 
 use super::{
     Courier, Desk, Escrow, Settlement, Status, Task,
@@ -47,24 +47,50 @@ impl Escrow {
         is_operator: bool,
         is_sound: impl Fn(&Self, &To) -> bool,
     ) {
-        let (first, count) = (self.counts.admitted + 1, calls.items.len());
+        let (first, mut replies) = (self.counts.admitted + 1, Replies::new());
+        let items = calls.items.iter().map(|it| (it.place, &it.args.0, &it.target));
+        let turn_down = |place, error: Option<Error>| match error {
+            Some(error) => replies.refuse(place, error),
+            None => replies.alone(place),
+        };
+        let round = self.admit(this, items, is_operator, is_sound, turn_down);
+        calls.answers.send(replies);
+        if !round.is_empty() {
+            self.replies.seated.insert(&first, &(calls.answers, round.len() as u8));
+            self.send_new(this, round);
+        }
+    }
+
+    /// Returns the new tries, whose seats count from the next number. Each other place is turned down, with no error if it
+    /// must come alone.
+    pub(super) fn admit<To>(
+        &mut self,
+        this: Ref<Self>,
+        items: impl Iterator<Item = (u8, impl Borrow<Settlement>, To)>,
+        is_operator: bool,
+        is_sound: impl Fn(&Self, To) -> bool,
+        mut turn_down: impl FnMut(u8, Option<Error>),
+    ) -> Round {
+        let count = items.size_hint().0;
         let (mut round, mut keys) = (Round::with_capacity(count), Vec::with_capacity(count));
-        let (mut atlas, mut replies, mut failed, mut legs) =
-            (Atlas::default(), Replies::new(), Vec::new(), 0);
+        let (mut atlas, mut failed, mut legs) = (Atlas::default(), Vec::new(), 0);
         // No reserve may overtake that of an earlier call, so once one that may make some is left alone, all the rest are.
-        let mut is_open = self.earlier.is_unused();
-        for &Item { place, args: (ref settlement,), ref target } in &calls.items {
+        let mut is_open = true;
+        for (place, settlement, target) in items {
+            let settlement = settlement.borrow();
+            // Version 0.3 kept its records by ID, and none for a payer.
+            is_open &= self.earlier.is_unused() || settlement.id_per_payer;
             legs += settlement.legs.len();
             is_open = is_open && legs <= MOST_LEGS && settlement.when.is_none() && is_sound(self, target);
             if !is_open {
-                replies.alone(place);
+                turn_down(place, None);
                 continue;
             }
             let payer =
                 match settlement.id_per_payer.then(|| self.only_payer(this, &settlement.legs)).transpose() {
                     Ok(payer) => payer,
                     Err(error) => {
-                        replies.refuse(place, error);
+                        turn_down(place, Some(error));
                         continue;
                     }
                 };
@@ -87,25 +113,21 @@ impl Escrow {
         round.retain_mut(|InHand { number, attempt }| {
             let is_new = holders.next().flatten().is_none();
             match attempt.seat {
-                Some(seat) if !is_new => replies.alone(seat.place),
+                Some(seat) if !is_new => turn_down(seat.place, None),
                 _ => self.open_claimed(*number, attempt),
             }
             is_new
         });
         for Failed { place, key, after, error } in failed {
             match self.numbers.get(&key) {
-                Some(number) if number <= after => replies.alone(place),
-                _ => replies.refuse(place, error),
+                Some(number) if number <= after => turn_down(place, None),
+                _ => turn_down(place, Some(error)),
             }
         }
-        calls.answers.send(replies);
-        if !round.is_empty() {
-            self.replies.seated.insert(&first, &(calls.answers, round.len() as u8));
-            self.send_new(this, round);
-        }
+        round
     }
 
-    fn send_new(&mut self, this: Ref<Self>, mut round: Round) {
+    pub(super) fn send_new(&mut self, this: Ref<Self>, mut round: Round) {
         let mut weight = Weight::of_flight();
         if self.queue.needs_no_company(&round) && round.iter().all(|it| weight.add(Some(&it.attempt))) {
             self.launch(this, round, None).into_iter().for_each(|it| Courier::spawn(this, Task::Carry(it)));

@@ -21,6 +21,7 @@ mod gather;
 mod known;
 mod links;
 mod listing;
+mod lists;
 mod lone;
 mod manifest;
 mod migrate;
@@ -59,6 +60,7 @@ use flight::Flight;
 use gather::Queue;
 use links::Links;
 use listing::Outcomes;
+pub use lists::{Fates, Listed};
 use lone::Lone;
 pub use migrate::{Closer, Lookout};
 use migrate::{Earlier, LegId, Restores, Run};
@@ -231,6 +233,16 @@ impl Escrow {
     #[batch(settle)]
     fn settle_many(&mut self, this: Ref<Self>, batch: Batch<(Settlement,), Status>) {
         self.begin_many(this, &batch, true, |_, ()| true);
+    }
+
+    /// For a hub: up to 128 payments from the first teller's ledger, each as `settle` would make it, and in this order.
+    pub fn pay_all(
+        &mut self,
+        this: Ref<Self>,
+        tellers: Vec<Ref<Teller>>,
+        list: Vec<Listed>,
+    ) -> Result<Eventual<Fates>> {
+        self.begin_list(this, &tellers, list)
     }
 
     /// A lone settlement's call, while it waits for its ledgers.

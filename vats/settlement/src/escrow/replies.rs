@@ -1,9 +1,14 @@
-//! Answering a client whose call is not its try's flight. It has a promise of its own, or a *seat* in a batch of calls.
+//! Answering a client whose call is not its try's flight. It has a promise of its own, or a *seat* in a batch of calls or in a
+//! [list](super::lists).
 
 use vatkeep_sdk::{Answers, Replies, prelude::*};
 
-use super::{Status, attempt::Try};
-use crate::packing::Reader;
+use super::{
+    Outcome, Status,
+    attempt::Try,
+    lists::{Fate, Fates},
+};
+use crate::{packing::Reader, wire::End};
 
 #[derive(Clone, Copy)]
 pub(super) struct Seat {
@@ -28,9 +33,15 @@ pub(super) enum Reply {
     As(Promise<Status>),
 }
 
-/// The answers so far to one batch of calls: its number, and how many they are.
+/// The answers so far to one batch of calls or one list: its number, how many they are, and those.
 #[derive(Default)]
-pub(super) struct Outbox(u64, u8, Replies<Status>);
+pub(super) struct Outbox(Option<(u64, u8, Gathered)>);
+
+enum Gathered {
+    Calls(Replies<Status>),
+    /// With how many waited before.
+    List(Resolver<Fates>, u8, Vec<(u8, Fate)>),
+}
 
 #[section]
 #[derive(Default)]
@@ -40,6 +51,9 @@ pub(super) struct Clients {
     /// Each batch of calls, and how many of those still wait.
     #[map(name = "seated")]
     pub seated: Map<u64, (Answers<Status>, u8)>,
+    /// The same for each list.
+    #[map(name = "listed")]
+    pub listed: Map<u64, (Resolver<Fates>, u8)>,
 }
 
 impl Clients {
@@ -66,27 +80,46 @@ impl Clients {
             return;
         };
         let calls = number - u64::from(back);
-        if outbox.0 != calls {
+        if outbox.0.as_ref().is_some_and(|it| it.0 != calls) {
             self.send(outbox);
         }
-        (outbox.0, outbox.1) = (calls, outbox.1 + 1);
-        match reply {
-            Reply::Now(Ok(status)) => outbox.2.fulfil(place, status),
-            Reply::Now(Err(error)) => outbox.2.reject(place, error),
-            Reply::As(other) => outbox.2.follow(place, other),
+        let (_, count, gathered) = outbox.0.get_or_insert_with(|| match self.listed.get(&calls) {
+            Some((resolver, waiting)) => (calls, 0, Gathered::List(resolver, waiting, Vec::new())),
+            None => (calls, 0, Gathered::Calls(Replies::new())),
+        });
+        *count += 1;
+        match (gathered, reply) {
+            (Gathered::Calls(replies), Reply::Now(Ok(status))) => replies.fulfil(place, status),
+            (Gathered::Calls(replies), Reply::Now(Err(error))) => replies.reject(place, error),
+            (Gathered::Calls(replies), Reply::As(other)) => replies.follow(place, other),
+            (Gathered::List(.., ends), reply) => ends.push((
+                place,
+                match reply {
+                    Reply::Now(Ok(Status { outcome: Outcome::Committed, .. }))
+                        if attempt.end() == Some(End::Committed) =>
+                    {
+                        Fate::Paid
+                    }
+                    Reply::Now(answer) => answer.map_or_else(Fate::Failed, Fate::Answered),
+                    Reply::As(other) => Fate::Later(other),
+                },
+            )),
         }
     }
 
     pub fn send(&mut self, outbox: &mut Outbox) {
-        if outbox.1 == 0 {
-            return;
-        }
-        let Outbox(calls, count, replies) = std::mem::take(outbox);
-        let (answers, waiting) = self.seated.get(&calls).expect("it is kept while any of them waits");
-        answers.send(replies);
-        match waiting - count {
-            0 => _ = self.seated.remove(&calls),
-            waiting => self.seated.insert(&calls, &(answers, waiting)),
+        match outbox.0.take() {
+            None => {}
+            Some((calls, count, Gathered::Calls(replies))) => {
+                let (answers, waiting) = self.seated.get(&calls).expect("it is kept while any of them waits");
+                answers.send(replies);
+                self.seated.set_many([(calls, (waiting > count).then(|| (answers, waiting - count)))]);
+            }
+            Some((list, count, Gathered::List(resolver, waiting, ends))) => {
+                let (rest, next) = (waiting > count).then(|| Promise::open_until(Time::NEVER)).unzip();
+                resolver.fulfil(Fates { ends, rest });
+                self.listed.set_many([(list, next.map(|it| (it, waiting - count)))]);
+            }
         }
     }
 }

@@ -1,0 +1,293 @@
+//! Plain orders that came together are a *lot*, and share its rows. Each has only an entry in an index of its own.
+//!
+//! | Row | Is written | Has |
+//! |---|---|---|
+//! | Terms | Once | Each order as it was given |
+//! | Progress | By each crank that changes any of them | How far each has come, its payee's account, and its long waits |
+//! | Ends | Once for each such crank that ends some | Which those were, by the time, for pruning |
+//!
+//! Only the lot's [trip](super::trips) carries an order on. Before anything else acts on one that has yet to end, it is
+//! *spilled*: it gets the rows that it would have had alone, and leaves the index.
+
+use serde::{Deserialize, Serialize};
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Bank, Kept, Order, OrderKey, Payee, Payment, THE_HUB,
+    waits::{LOOK_UP, RELAY, SETTLE, Wait},
+};
+use crate::{
+    SLICE_ROWS,
+    messages::{Outcome, Side, Status},
+    parts::{MOST_LISTED, pack, unpack},
+};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Terms<'a> {
+    /// The hub and the history in which they came, and until when they may leave.
+    pub hub: &'a str,
+    pub history: u64,
+    pub until: u64,
+    #[serde(borrow)]
+    pub slips: Vec<Slip<'a>>,
+}
+
+/// An order.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Slip<'a> {
+    /// Its call's place in its batch.
+    pub seat: u8,
+    pub id: &'a str,
+    pub account: u64,
+    /// As it was given, with its bank.
+    pub alias: Option<&'a str>,
+    pub ledger: &'a str,
+    pub amount: i64,
+    pub reference: Option<&'a str>,
+    pub name: Option<&'a str>,
+    pub may_wait: bool,
+}
+
+#[derive(Serialize, Deserialize, Default)]
+pub(super) struct Progress {
+    pub stage: Stage,
+    pub is_spilled: bool,
+    /// The trip's message that it waits for, and its place in that.
+    pub message: u8,
+    pub place: u8,
+    pub payee: u64,
+    /// Those that were long: for its payee's bank, for the hub to relay that, and for the hub to settle it.
+    pub waits_ms: [u64; 3],
+}
+
+#[derive(Serialize, Deserialize, Default, PartialEq)]
+pub(super) enum Stage {
+    /// It has failed, is pruned, or is in other hands.
+    #[default]
+    Gone,
+    Arriving,
+    Sent,
+    Paid,
+    /// With its code and its reason.
+    Refunded(Option<String>, Option<String>),
+}
+
+impl Progress {
+    pub fn is_open(&self) -> bool {
+        matches!(self.stage, Stage::Arriving | Stage::Sent)
+    }
+}
+
+impl Slip<'_> {
+    pub fn key(&self) -> OrderKey {
+        (self.account, self.id.to_owned())
+    }
+
+    /// IDs that are dated or counted lie together in the index.
+    fn index_key(&self) -> (String, u64) {
+        (self.id.to_owned(), self.account)
+    }
+
+    pub fn order(&self, progress: &Progress) -> Order {
+        let by_number = || Payee::Account { ledger: self.ledger.to_owned(), account: progress.payee };
+        Order {
+            id: self.id.to_owned(),
+            account: self.account,
+            to: self.alias.map_or_else(by_number, |it| Payee::Alias(it.to_owned())),
+            amount: self.amount,
+            reference: self.reference.map(str::to_owned),
+            name: self.name.map(str::to_owned),
+            queue: None,
+            may_wait: self.may_wait,
+        }
+    }
+
+    /// For one that has its payee.
+    pub fn payment(&self, progress: &Progress) -> Payment {
+        let (outcome, code, reason) = match &progress.stage {
+            Stage::Paid => (Outcome::Committed, None, None),
+            Stage::Refunded(code, reason) => (Outcome::Refunded, code.clone(), reason.clone()),
+            _ => (Outcome::Pending, None, None),
+        };
+        Payment {
+            id: self.id.to_owned(),
+            outcome,
+            account: self.account,
+            payee: Side { ledger: self.ledger.to_owned(), account: progress.payee },
+            amount: self.amount,
+            reference: self.reference.map(str::to_owned),
+            name: self.name.map(str::to_owned),
+            deadline: None,
+            priority: None,
+            code,
+            reason,
+        }
+    }
+
+    pub fn kept(&self, progress: &Progress) -> Kept {
+        Kept { alias: self.alias.map(str::to_owned), ..self.payment(progress).into() }
+    }
+
+    /// Longest first.
+    fn waits(&self, progress: &Progress) -> Vec<Wait> {
+        let all =
+            [(self.ledger, LOOK_UP), (THE_HUB, RELAY), (THE_HUB, SETTLE)].into_iter().zip(progress.waits_ms);
+        let wait =
+            |((whom, what), ms): ((&str, &str), u64)| Wait { whom: whom.into(), what: what.into(), ms };
+        let mut waits = Vec::from_iter(all.filter(|it| it.1 > 0).map(wait));
+        waits.sort_by_key(|it| std::cmp::Reverse(it.ms));
+        waits
+    }
+}
+
+/// A lot as it was read.
+pub(super) struct Lot<'a> {
+    pub number: u64,
+    pub terms: Terms<'a>,
+    pub progress: Vec<Progress>,
+}
+
+impl Lot<'_> {
+    fn number_of(&self, nth: usize) -> u64 {
+        self.number * MOST_LISTED as u64 + nth as u64
+    }
+}
+
+#[section]
+#[derive(Default)]
+pub(super) struct Lots {
+    /// The lot of each ID and account, and its place there, as one number.
+    #[map(name = "lot_index")]
+    index: Map<(String, u64), u64>,
+    #[map(name = "lot_terms")]
+    terms: Map<u64, Bytes>,
+    #[map(name = "lot_progress")]
+    progress: Map<u64, Bytes>,
+    /// By a time and a serial number: a lot, and the places that ended then.
+    #[map(name = "lot_ends")]
+    ends: Map<(Time, u64), (u64, Bytes)>,
+    /// The answer to each spilled order's sending, until its trip has taken that up.
+    #[map(name = "lot_sendings")]
+    sendings: Map<u64, (Promise<Status>, Resolver<Status>)>,
+}
+
+impl Lots {
+    /// Enters a new lot's orders in the index. One whose ID is there already is gone.
+    pub fn claim(&mut self, lot: &mut Lot<'_>) {
+        let claims = lot.terms.slips.iter().enumerate().map(|(nth, it)| (it.index_key(), lot.number_of(nth)));
+        for (holder, progress) in self.index.claim_many(claims).into_iter().zip(&mut lot.progress) {
+            progress.stage = if holder.is_none() { Stage::Arriving } else { Stage::Gone };
+        }
+        if lot.progress.iter().any(Progress::is_open) {
+            self.terms.insert(&lot.number, &pack(&lot.terms));
+        }
+    }
+
+    pub fn terms(&self, lot: u64) -> Bytes {
+        self.terms.get(&lot).expect("a lot is kept while it has an order")
+    }
+
+    pub fn open<'a>(&self, number: u64, terms: &'a [u8]) -> Lot<'a> {
+        let progress = self.progress.get(&number).expect("a lot has both rows");
+        Lot { number, terms: unpack(terms), progress: unpack(&progress) }
+    }
+
+    pub fn keep(&mut self, Lot { number, progress, .. }: &Lot<'_>) {
+        if progress.iter().any(|it| it.stage != Stage::Gone) {
+            return self.progress.insert(number, &pack(progress));
+        }
+        [&mut self.terms, &mut self.progress]
+            .into_iter()
+            .for_each(|it| it.set_many([(number, None::<Bytes>)]));
+    }
+
+    pub fn note_ends(&mut self, serial: u64, lot: u64, places: Vec<u8>) {
+        self.ends.insert(&(now(), serial), &(lot, places.into()));
+    }
+
+    pub fn forget(&mut self, lot: &mut Lot<'_>, nth: usize) {
+        self.index.set_many([(lot.terms.slips[nth].index_key(), None::<u64>)]);
+        lot.progress[nth].stage = Stage::Gone;
+    }
+
+    pub fn take_sending(&mut self, lot: &Lot<'_>, nth: usize) -> Option<(Promise<Status>, Resolver<Status>)> {
+        self.sendings.remove(&lot.number_of(nth))
+    }
+
+    fn place_of(&self, (account, id): &OrderKey) -> Option<(u64, usize)> {
+        let number = self.index.get(&(id.clone(), *account))?;
+        Some((number / MOST_LISTED as u64, (number % MOST_LISTED as u64) as usize))
+    }
+
+    fn look<T>(&self, key: &OrderKey, see: impl FnOnce(&Terms<'_>, &Slip<'_>, &Progress) -> T) -> Option<T> {
+        let (number, nth) = self.place_of(key)?;
+        let terms = self.terms(number);
+        let lot = self.open(number, &terms);
+        Some(see(&lot.terms, &lot.terms.slips[nth], &lot.progress[nth]))
+    }
+
+    /// One that is pending has a sending that is in doubt.
+    pub fn order(&self, key: &OrderKey) -> Option<Kept> {
+        self.look(key, |_, slip, progress| (progress.stage != Stage::Arriving).then(|| slip.kept(progress)))?
+    }
+
+    pub fn is_arriving(&self, key: &OrderKey) -> bool {
+        self.look(key, |terms, _, progress| progress.is_open() && Moment::now().0 < terms.until) == Some(true)
+    }
+
+    pub fn waits(&self, key: &OrderKey) -> Option<Vec<Wait>> {
+        self.look(key, |_, slip, progress| slip.waits(progress)).filter(|it| !it.is_empty())
+    }
+
+    /// Deletes a slice of the orders that ended before a time. Returns whether there was none.
+    pub fn prune(&mut self, before: Time) -> bool {
+        let mut count = 0;
+        let has_room = |(key, (_, places)): &((Time, u64), (u64, Bytes))| {
+            let has_room = count < 4 * SLICE_ROWS;
+            count += places.len().max(4);
+            key.0 < before && has_room
+        };
+        let due = Vec::from_iter(self.ends.iter().take_while(has_room));
+        for (key, (number, places)) in &due {
+            vatkeep_sdk::declare_items(places.len());
+            let terms = self.terms(*number);
+            let mut lot = self.open(*number, &terms);
+            places.iter().for_each(|nth| self.forget(&mut lot, usize::from(*nth)));
+            self.keep(&lot);
+            self.ends.remove(key);
+        }
+        due.is_empty()
+    }
+}
+
+impl Bank {
+    /// Gives an order rows of its own, if it is in a lot and has yet to end.
+    pub(super) fn spill(&mut self, key: &OrderKey) {
+        let Some((number, nth)) = self.lots.place_of(key) else { return };
+        let terms = self.lots.terms(number);
+        let mut lot = self.lots.open(number, &terms);
+        if lot.progress[nth].is_open() {
+            self.spill_from(&mut lot, nth);
+            self.lots.keep(&lot);
+        }
+    }
+
+    pub(super) fn spill_from(&mut self, lot: &mut Lot<'_>, nth: usize) {
+        if std::mem::replace(&mut lot.progress[nth].is_spilled, true) {
+            return;
+        }
+        let (slip, progress) = (&lot.terms.slips[nth], &lot.progress[nth]);
+        let (key, waits) = (slip.key(), slip.waits(progress));
+        self.lots.index.remove(&slip.index_key());
+        self.arrive(&key, Moment(lot.terms.until));
+        if !waits.is_empty() {
+            self.waits.insert(&key, &waits);
+        }
+        if progress.stage == Stage::Sent {
+            let sending = Promise::open_until(Time::NEVER);
+            self.orders.insert(&key, &slip.kept(progress));
+            self.note_sending(&key, lot.terms.hub.to_owned(), sending.0);
+            self.lots.sendings.insert(&lot.number_of(nth), &sending);
+        }
+    }
+}
