@@ -21,6 +21,9 @@ const MOST_AT_ONCE: usize = 1000;
 /// The share of a name's letters that a close match has right.
 const CLOSE: f64 = 0.8;
 
+/// An alias in a list, without its bank, and the name that it must match.
+pub(super) type Sought<'a> = (&'a str, Option<&'a str>);
+
 /// What a payer learns by a check.
 #[record]
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
@@ -281,13 +284,13 @@ impl Bank {
             || self.former_holders.contains(&(self.key_of(alias)?, account)))
     }
 
-    /// For a packed list of aliases, each perhaps with a name.
+    /// For a packed list of aliases.
     pub(super) fn accounts_of(&self, list: &[u8]) -> Result<Vec<Option<u64>>> {
-        let list = postcard::from_bytes::<Vec<(&str, Option<&str>)>>(list).ok();
+        let list = postcard::from_bytes::<Vec<Sought<'_>>>(list).ok();
         let list = list.filter(|it| it.len() <= MOST_LISTED).ok_or("this is no list of aliases")?;
         vatkeep_sdk::declare_items(list.len());
         let holders = self.aliases.get_many(list.iter().map(|it| key(it.0).unwrap_or_default()));
-        let account = |((alias, name), holder): ((&str, Option<&str>), Option<Holder>)| {
+        let account = |((alias, name), holder): (Sought<'_>, Option<Holder>)| {
             let (account, checked) = holder.or_else(|| self.holder(alias).ok())?.check(name).ok()?;
             (name.is_none() || checked.result == Likeness::Match).then_some(account)
         };

@@ -226,7 +226,7 @@ impl<'a, 'b> Round<'a, 'b> {
     }
 
     fn begin(&mut self) {
-        let mut lists: Vec<(&str, Vec<(&str, Option<&str>)>)> = Vec::new();
+        let mut lists: Vec<(&str, Vec<aliases::Sought<'_>>)> = Vec::new();
         for (nth, (slip, progress)) in (0..).zip(self.lot.terms.slips.iter().zip(&mut self.lot.progress)) {
             match slip.alias.and_then(|to| aliases::split(to).ok()) {
                 _ if !progress.is_open() => {}

@@ -71,8 +71,10 @@ pub(super) struct Asking {
     /// The calling bank's address and name.
     member: (String, String),
     since: Moment,
-    open: Vec<(u8, String, Promise<Vec<Option<u64>>>)>,
+    open: Vec<(u8, String, Accounts)>,
 }
+
+type Accounts = Promise<Vec<Option<u64>>>;
 
 #[record]
 #[derive(Clone)]
