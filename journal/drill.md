@@ -159,6 +159,41 @@ The last two ran beside more other work than the first two, so on an idle machin
 **The calm level needs a ceiling.** A hub that was already 16 s behind before its cut was reported calm when it got back to
 that. The level is now at most the file's own limit on p99.
 
+## Payments by name
+
+Every figure of the drill was of `settle`, and banks call `pay`. A `[scheme]` keeps the drill's escrow and ledger on each kernel, and deploys
+the shipped hub or bank beside them. So links, faults, many machines and the measures of waits are the same code for both. A second
+driver would have had to repeat all four.
+
+**The twins.** The limits were committed before the first run, and a test holds each file to its twin's rates, limits and skew. Four things differ.
+
+| | `settle` | By name | Why |
+|---|---|---|---|
+| Exponents | 0.5 and 0.8 | 0.65 for both | The origin now has a leg. The old ones would put the busiest ledger in about 47%, and not 40%. |
+| Ledgers on many machines | 25 | 1,000 | Each member is a bank |
+| Payload | 0.3 to 3 KB a leg | A reference of 35 to 140 bytes | `pay` carries no more. This makes the file easier than its twin. |
+| Timeout | 10 s | 60 s | The hub chooses it. The limit on the longest wait is the same. |
+
+**A return is an operation of its own.** A single copy serves only its own machine, so the payer's client cannot make the payee's call. The plan
+picks a payment of 1 to 2 s before, without knowing its outcome. `no_payment` is then right unless the payer had been told of the commit.
+
+**A repeat needs a new key.** Under the same idempotency key the kernel answers it, and the bank is not tested. A third try up to 2 s after the
+outcome is what crosses a move or a restore.
+
+**The books are the judge.** Several escrows may list one payment, so the checker goes by the ledgers' lines. It does not count a scheme's garbage, since banks
+and hubs keep objects of their own.
+
+**Cost.** At 2,000 a second on an overloaded machine, the clients' threads took 177 µs a call by name and 134 µs by `settle`, and the proxy 378 and 143, one run each.
+Such a rate is mostly wake-ups, and says little of 60,000. Forty banks of 2,000 aliases were set up in 6.8 s, of which the directory used 0.3 s of CPU.
+
+**Its first run under faults found a bug:** [a bank denied a confirmed payment](bugs/return-denied-a-confirmed-payment.md).
+
+**Its second finding was N1.** The small test failed once at a load average near 50: a restored bank forgot six payments and denied fifteen returns. The first
+guess was a race between the bank's recovery and the hub's, and 47 runs, eight of them a sweep of that timing, showed none. Cutting the bank off showed nothing either, since
+the proxy accepts a connection and the kernel then waits 10 s for its greeting. It came back, with the same operation first, once the only peer that had seen
+the lost history was down as the bank started. The bank served from its old disk for 1.6 s. The checker now allows that only before the bank's new incarnation, and only
+beside another fault. It also took a payment's planned hub for its real one during a move, and so once expected a fence that was not due.
+
 ## What it found
 
 | Finding | Whose fault |

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use tempfile::TempDir;
 use vatkeep_drill::{
     history::{self, Answer, BankRecord, Entry, Event, Hit, Netted, Window, return_id},
-    plan::{Leg, Operation},
-    workload::{FaultKind, Kind},
+    plan::{Leg, Operation, Plan},
+    workload::{FaultKind, Kind, Workload},
 };
 
 use crate::{assert_sound, doctored::Doctor, drill_in, fault, sound_drill};
@@ -219,4 +219,31 @@ fn a_decline_that_was_called_for_is_a_wait_like_any_other() {
     let mut doctor = Doctor(SOUND.clone());
     doctor.delay(61_000_000, |op| op.kind == Kind::NoAlias);
     assert!(doctor.judge().missed_limits.iter().any(|limit| limit.starts_with("max_wait_s")));
+}
+
+/// The shares of operations that use the busiest ledger and that are declined, and of its legs on one account.
+fn skew(workload: &Workload, busiest: usize) -> [f64; 3] {
+    let operations = Vec::from_iter(Plan::new(workload).take(100_000));
+    let legs = Vec::from_iter(operations.iter().flat_map(|op| &op.legs).filter(|it| it.kernel == busiest));
+    let declined = operations.iter().filter(|op| op.kind.calls_for_refund()).count();
+    let hot = legs.iter().filter(|leg| leg.account == 0).count();
+    [legs.len() as f64 / 1e5, declined as f64 / 1e5, hot as f64 / legs.len() as f64]
+}
+
+#[test]
+fn the_national_workloads_by_name_have_the_rates_skew_and_limits_of_their_twins() {
+    for names in [["national-by-name", "national-peak"], ["cluster-by-name", "cluster-national"]] {
+        let [by_name, twin] = names.map(|name| {
+            let path = format!("{}/../../workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+            Workload::parse(&std::fs::read_to_string(path).unwrap(), None, None).unwrap()
+        });
+        let terms = |it: &Workload| {
+            let streams = it.streams.iter().map(|it| (&it.get_ref().rate, it.get_ref().pass));
+            let sizes = (it.copies, it.accounts_per_ledger, it.time, it.client);
+            format!("{:?}", (Vec::from_iter(streams), &it.pass, sizes))
+        };
+        assert_eq!(terms(&by_name), terms(&twin));
+        let (ours, theirs) = (skew(&by_name, by_name.roles.banks[0]), skew(&twin, 0));
+        assert!((0..3).all(|it| (ours[it] - theirs[it]).abs() < 0.02), "{ours:?} {theirs:?}");
+    }
 }
