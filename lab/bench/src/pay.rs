@@ -21,6 +21,9 @@ pub struct Args {
     /// Each bank sends through one of them.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     hubs: u16,
+    /// Give each copy of each hub so many cores of its own, and no others.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    hub_cores: Option<u16>,
     /// Of 100 payments, how many give an account's number in place of an alias and a name.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(..=100))]
     by_number: u32,
@@ -42,7 +45,11 @@ pub struct Args {
 
 pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
     let all = 0..usize::from(args.hubs) + usize::from(args.banks) + 1;
-    let rig = args.upkeep.rig(rig, all.end).await?;
+    let (hubs, mut rig) = (usize::from(args.hubs), rig.clone());
+    if let Some(each) = args.hub_cores {
+        rig.programs.first_kernels_cores = crate::apart::set_aside(each.into(), hubs * rig.copies)?;
+    }
+    let rig = args.upkeep.rig(&rig, all.end).await?;
     let start = Instant::now();
     let scheme = Scheme::open(&rig, args.hubs.into(), args.accounts.div_ceil(args.banks.into())).await?;
     report.figure("set_up_s", s_since(start));
@@ -56,11 +63,25 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
         async move { scheme.pay(&deal, is_by_number).await.map(|()| true) }
     };
     let warm_up = args.upkeep.warm_up(args.seconds);
-    let (payments, seconds, cpu_s) = hold_by(&rig, args.window, [warm_up, args.seconds], pay.clone()).await?;
+    let cpu_of_each = async |after| {
+        tokio::time::sleep(after).await;
+        Vec::from_iter(all.clone().map(|kernel| rig.cpu_s(kernel..kernel + 1)))
+    };
+    let (held, before, after) = tokio::join!(
+        hold_by(&rig, args.window, [warm_up, args.seconds], pay.clone()),
+        cpu_of_each(warm_up),
+        cpu_of_each(warm_up + args.seconds)
+    );
+    let ((payments, seconds, cpu_s), each_s) =
+        (held?, Vec::from_iter(after.iter().zip(before).map(|it| it.0 - it.1)));
     ensure!(payments > 0.0, "no payment ended in {seconds:.1} s");
     report.figure("payments_per_s", payments / seconds);
     report.figure("cores", cpu_s / seconds);
     report.figure("payments_per_core_s", payments / cpu_s);
+    let hubs_s: f64 = each_s[..hubs].iter().sum();
+    report.figure("cores_of_each_hub", hubs_s / seconds / hubs as f64);
+    report.figure("payments_per_hub_core_s", payments / hubs_s);
+    report.figure("cores_of_busiest_bank", each_s[hubs..].iter().copied().fold(0.0, f64::max) / seconds);
     upkeep.stop(&scheme.books, report).await?;
     rig.quiet(all.clone()).await?;
     report.figure(

@@ -28,7 +28,7 @@ pub struct Programs {
     /// Set `spare_wait_ms` in each kernel.toml.
     #[arg(long, global = true, value_name = "MS", help_heading = "Settings")]
     spare_wait_ms: Option<u8>,
-    /// By copy, the only cores that kernel 0 may use.
+    /// By kernel and then copy, the only cores that the first kernels may use.
     #[arg(skip)]
     pub first_kernels_cores: Vec<Vec<usize>>,
 }
@@ -79,7 +79,7 @@ impl Programs {
                 ),
                 None => Self::own()?,
             };
-            if let Some(cores) = self.first_kernels_cores.get(slot.copy).filter(|_| slot.kernel == 0) {
+            if let Some(cores) = self.first_kernels_cores.get(slot.kernel * network.copies() + slot.copy) {
                 let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
                 let confined = std::mem::replace(&mut program.path, "taskset".into());
                 program.args.splice(..0, ["--cpu-list".into(), cores.into(), confined.into()]);
