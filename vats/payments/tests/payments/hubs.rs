@@ -341,3 +341,32 @@ fn a_members_bank_enlists_by_itself_and_its_hubs_share_one_limit() {
     hub.expel("k3").wait().unwrap();
     assert_eq!(enlist(false), Err("error: not_allowed".into()));
 }
+
+#[test]
+fn the_built_hub_adds_up_a_thousand_positions_of_each_of_four() {
+    let world = crate::left_by_0_6::sandboxed();
+    let ([directory, banks], kernels) = (world.kernels(), world.kernels::<4>());
+    world.deploy::<settlement::Directory>(directory, "directory", settlement::directory::run, ());
+    let names = Vec::from_iter((0..1000).map(|it| format!("bank-{it:027}")));
+    let mandates = Vec::from_iter(names.iter().map(|name| {
+        let ledger = world.deploy::<Ledger>(banks, name, settlement::ledger::run, ("EUR",));
+        ledger.open_accounts(1, 1, OPENING, None).wait().unwrap();
+        let terms = Terms { debit: Accounts::all(), credit: None, limit: u64::MAX };
+        (name.clone(), ledger.mandate("hub", terms).wait().unwrap())
+    }));
+    let hubs = kernels.map(|kernel| {
+        let escrow = world.deploy::<Escrow>(kernel, "escrow", settlement::escrow::run, ());
+        escrow.enrol(directory.address_of("directory"), None).wait().unwrap();
+        assert!(escrow.connect_all(mandates.clone()).wait().unwrap().is_empty());
+        let hub = world.deploy::<Hub>(kernel, "hub", vatkeep_vats::HUB, (escrow.reference(),));
+        for pair in names.chunks(2) {
+            let teller = |name: &String| escrow.teller(name, Accounts::all()).wait().unwrap();
+            let legs = vec![Leg::new(teller(&pair[0]), 1, -1), Leg::new(teller(&pair[1]), 1, 1)];
+            escrow.settle(Settlement::new(format!("{}-{}", kernel.id(), pair[0]), legs)).wait().unwrap();
+        }
+        hub
+    });
+    hubs.iter().for_each(|it| it.link(kernels.map(|it| it.address_of("hub")).to_vec()).wait().unwrap());
+    let positions = hubs[0].close_window(1).wait().unwrap().positions;
+    assert_eq!(Vec::from_iter(positions.iter().map(|it| it.net)), [-4, 4].repeat(500));
+}

@@ -1,0 +1,46 @@
+# Several hubs make one scheme
+
+## The problem
+
+A hub is one vat beside one escrow, so it has about one core, and in 0.7 that was a whole scheme's ceiling. A second hub added nothing: a bank answered only the hub that it had joined, so banks
+at different hubs could not look each other up or send requests. Each hub numbered its own windows, and an operator had to add them. Setting up took four calls and a secret reference for each bank and hub.
+
+## Which hub carries a payment
+
+| Option | For | Against |
+|---|---|---|
+| A hash of the ID picks the hub | Even load, and a repeat finds its first hub | Each of a bank's batches is cut into as many as there are hubs. A dead hub stops a share of every bank's payments, and a queue's order spans hubs. |
+| Each bank has a home, and hubs pass payments to each other | Each ledger has one escrow | Two escrows for each payment, so two hubs do no more than one. It needs a commit between escrows. |
+| The payer's hub carries it all, and every escrow connects every ledger | One escrow for each payment, and no new protocol: ledgers already keep each ID against any escrow | Connections grow as banks times hubs. A busy bank cannot use two hubs. |
+
+The third. The others were reasoned about, and not built.
+
+**One mandate.** With a mandate for each hub, a bank's debits pile up under its own hub's, and its credits under the others'. Each limit would then be met by gross traffic, though the bank's net is zero.
+So a ledger shares one mandate with the hubs' escrows, by their addresses, and each fetches it. No secret passes, and a bank's operator has every hub connect it in one step.
+
+## Windows
+
+| Option | Against |
+|---|---|
+| The command closes each hub's window and adds them | A bank would not see its whole position, and every client would repeat the logic. |
+| One hub, or the directory, leads and records which parts make each window | It could close without a dead hub. But the leader is then what cannot be lost, and a window would lack payments that were made long before its close. |
+| Any hub asks them all, and stores nothing | It needs every hub. Payments do not. |
+
+The third. Each part was already repeatable through any restore, so their sum is too. What took the thought was a hub that comes later. Its first window must be the scheme's open one,
+or a closed window would gain payments. It takes an offset, once every other hub has listed it in a note that the directory has. A hub checks its list after its own part has closed, so any sum that
+lacks the new hub was of a window within that offset.
+
+Two hubs that have each closed windows cannot be joined. Every numbering that was tried on paper either changed a closed window's sum or counted a settled one again, so `link` refuses it.
+Since a list cannot then shrink, `link` first asks each new hub to answer, or a mistyped address would stop windows for good. The price is that the first of several new hubs must be applied twice.
+
+## Moves
+
+A move is a note at the bank. The new hub first says that it can pay for the bank, since a hub that has not admitted it would refuse its whole queue for good. The old hub is not asked, and not fenced:
+whatever both get is paid once. What the old hub has on hold stays so until it is back, as with any escrow.
+
+A wrong guess: `join` first took the list of hubs as a second argument. The typed call then sent `null` to banks of 0.7, which refused it, and 25 tests of upgrades failed. It is a method of its own.
+
+## Setting up
+
+A hub's `apply` admits banks by their addresses, and waits for none. Each bank's has the hubs connect it. So a bank that is down holds up no one, and a new bank needs no second run at the hubs.
+On one busy machine, four hubs took 2.8 s, and then 49 banks 1.6 s, eight at a time.
