@@ -38,6 +38,9 @@ Since a list cannot then shrink, `link` first asks each new hub to answer, or a 
 A move is a note at the bank. The new hub first says that it can pay for the bank, since a hub that has not admitted it would refuse its whole queue for good. The old hub is not asked, and not fenced:
 whatever both get is paid once. What the old hub has on hold stays so until it is back, as with any escrow.
 
+At first a call that waited for the old hub went on waiting, for up to 70 s, and an account's queue waited behind it. Now a call that has waited for a second also waits for a move, and ends with it.
+A call that is answered sooner does nothing new, so a move from a healthy hub fails none. In the test kit, a queue behind a silent hub is paid within 3 s of the move.
+
 A wrong guess: `join` first took the list of hubs as a second argument. The typed call then sent `null` to banks of 0.7, which refused it, and 25 tests of upgrades failed. It is a method of its own.
 
 ## Setting up

@@ -6,9 +6,9 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Note, OrderKey, RELAYED, THE_HUB, switch, waits};
+use super::{Bank, Note, OrderKey, THE_HUB, switch, waits};
 use crate::{
-    MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, answer, check_text, companion, for_now,
+    MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, check_text, companion, for_now,
     hub::SwitchCalls,
     messages::{Checked, Likeness, Relayed, Side},
     ms_since,
@@ -350,7 +350,7 @@ pub(super) async fn look_up(
     let (alias, ledger) = split(to)?;
     let began = Moment::now();
     let asked = switch(bank).await?.with_expiry(PATIENCE).find(ledger, alias, name.map(str::to_owned));
-    let (account, Relayed { result, name, waited_ms }) = answer(THE_HUB, RELAYED, asked).await?;
+    let (account, Relayed { result, name, waited_ms }) = super::hubs::relayed(bank, asked).await?;
     if let Some(key) = order {
         let banks_ms = waited_ms.unwrap_or(0);
         waits::note(bank, key, ledger, waits::LOOK_UP, banks_ms);

@@ -71,7 +71,7 @@ impl Clerk {
                 (!open.is_empty()).then_some(Job::Forward(Forwarding { parts, open }))
             }
             Some(Job::Carry(trip)) => {
-                trip.wait().await;
+                trip.wait(bank).await;
                 match bank.update(|it| it.carry_on(bank, &trip)) {
                     Next::Wait(trip) => Some(Job::Carry(trip)),
                     Next::End(_) => None,

@@ -1,13 +1,24 @@
 //! A bank sends through one hub, which keeps its batches full, and answers every hub of its scheme.
 
-use vatkeep_sdk::{granted, prelude::*};
+use vatkeep_sdk::{Data, granted, prelude::*};
 
 use super::{Bank, Note, RELAYED, THE_HUB, THE_LEDGER};
 use crate::{
-    PATIENCE, answer, answer_if_served, check_address,
+    Bell, PATIENCE, answer, answer_if_served, check_address,
     companion::{be_informed, note},
+    heard,
     hub::{self, CONNECTING, MOST_HUBS, Switch, SwitchCalls},
 };
+
+/// A hub that the bank has left still has this long to answer a call. Most do, so a move under load fails none.
+const GRACE: Duration = Duration::from_secs(1);
+
+#[record]
+#[derive(Default)]
+pub(super) struct Moves {
+    last: Option<Moment>,
+    bell: Bell,
+}
 
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -22,7 +33,15 @@ impl Bank {
     pub(super) fn set_hubs(&mut self, hub: String, others: &[String]) {
         Vec::from_iter(self.other_hubs.iter()).iter().for_each(|(it, ())| _ = self.other_hubs.remove(it));
         others.iter().filter(|it| **it != hub).for_each(|it| self.other_hubs.insert(it, &()));
-        self.hub = Some(hub);
+        if self.hub.replace(hub.clone()).is_some_and(|before| before != hub) {
+            self.moves.last = Some(Moment::now());
+            self.moves.bell.ring();
+        }
+    }
+
+    /// Whether it has stopped waiting for a call that it made then, to a hub that it has left.
+    pub(super) fn has_given_up(&self, since: Moment) -> bool {
+        self.moves.last > Some(since) && Moment::now() >= since + GRACE
     }
 
     pub(super) fn answers(&self, hub: &String) -> bool {
@@ -34,6 +53,26 @@ impl Bank {
         hubs.sort_unstable();
         Hubs { hub: self.hub.clone(), hubs }
     }
+}
+
+/// Waits for the first answer to calls that the hub has had `since` then, unless the bank [gives up](Bank::has_given_up).
+pub(super) async fn await_hub(bank: Ref<Bank>, answers: &[Promise], since: Moment, until: Moment) {
+    if timeout_at(until.min(since + GRACE), first(answers)).await.is_ok() {
+        return;
+    }
+    while Moment::now() < until && !bank.read(|bank| bank.has_given_up(since)) {
+        let all = [answers, &[bank.update(|bank| bank.moves.bell.listen()).cast()]].concat();
+        if timeout_at(until, first(&all)).await.is_ok_and(|(place, _)| place < answers.len()) {
+            return;
+        }
+    }
+}
+
+/// As [`answer`], for a call that the hub passes on.
+pub(super) async fn relayed<T: Data>(bank: Ref<Bank>, call: Promise<T>) -> Result<T> {
+    let since = Moment::now();
+    await_hub(bank, &[call.cast()], since, since + RELAYED).await;
+    heard(THE_HUB, call.settled())
 }
 
 pub(super) async fn join(bank: Ref<Bank>, hub: &str, hubs: &[String]) -> Result<()> {

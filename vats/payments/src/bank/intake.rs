@@ -215,7 +215,7 @@ pub(super) async fn follow(
     (sending, since): (Promise<Status>, Moment),
     arrival: Arrival,
 ) -> Result<Payment> {
-    _ = timeout_at(since + SETTLING, sending).await;
+    super::hubs::await_hub(this, &[sending.cast()], since, since + SETTLING).await;
     // A lot reads no line, so this may be one that came meanwhile, or that of an earlier payment under the ID.
     let ended = this.update(|bank| bank.known_outcome(&order.key()).inspect(|it| bank.see_paid(it)));
     if let Some(paid) = ended.filter(|it| it.outcome == Outcome::Committed && it.reference != order.reference)

@@ -186,6 +186,8 @@ pub struct Bank {
     has_indexed: bool,
     #[serde(default, rename = "indexed")]
     indexed: u64,
+    #[serde(default, rename = "moves")]
+    moves: hubs::Moves,
     #[serde(default, rename = "review")]
     review: review::Review,
     /// While errands are begun anew: the last account that has one, and then the last request.
@@ -335,6 +337,7 @@ impl Vat for Bank {
             sent,
             ended,
             other_hubs: Map::new(),
+            moves: hubs::Moves::default(),
             lots: Lots::default(),
             arriving: Map::new(),
             sendings: Map::new(),
@@ -477,7 +480,7 @@ impl Bank {
     }
 
     async fn paying(this: Ref<Self>, trip: Trip) -> Result<Eventual<Payment>> {
-        trip.wait().await;
+        trip.wait(this).await;
         match this.update(|bank| bank.carry_on(this, &trip)) {
             Next::Wait(trip) => tail!(Self::paying(this, trip)),
             end => Ok(end.into_answer()),
@@ -485,7 +488,7 @@ impl Bank {
     }
 
     async fn paying_many(this: Ref<Self>, trip: Trip) {
-        trip.wait().await;
+        trip.wait(this).await;
         if let Next::Wait(trip) = this.update(|bank| bank.carry_on(this, &trip)) {
             tail!(Self::paying_many(this, trip));
         }

@@ -382,7 +382,8 @@ pub(super) async fn read_answer(
     since: Moment,
 ) -> Result<(Payment, bool)> {
     let key = &kept.payment.key();
-    let answer = heard(THE_HUB, timeout_at(since + SETTLING, sending).await.ok());
+    super::hubs::await_hub(bank, &[sending.cast()], since, since + SETTLING).await;
+    let answer = heard(THE_HUB, sending.settled());
     waits::note(bank, key, THE_HUB, waits::SETTLE, ms_since(since));
     let is_hubs_word = answer.is_ok();
     let status = match answer {

@@ -4,16 +4,18 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Line, Note, OrderKey, Payment, RELAYED, THE_HUB, aliases,
+    Bank, Line, Note, OrderKey, Payment, aliases,
     errand::Task,
-    funds, funds_if_any, log,
+    funds, funds_if_any,
+    hubs::relayed,
+    log,
     orders::{check_terms, other_terms, paid_and_pruned},
     queue::check_deadline,
     sendings::{IdState, id_state},
     switch,
 };
 use crate::{
-    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, answer, check_text,
+    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Page, check_text,
     companion::{catch_up, write},
     digest, for_now, has_code,
     hub::{self, Switch, SwitchCalls},
@@ -109,7 +111,7 @@ async fn present(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
     // Another call may have found that it has no payer, which frees its ID.
     this.read(|bank| bank.sent_before(request))?.ok_or_else(|| crate::under_way(&request.id))?;
     let state = match hub {
-        Ok(hub) => answer(THE_HUB, RELAYED, hub.with_expiry(PATIENCE).present(bank, demand)).await,
+        Ok(hub) => relayed(this, hub.with_expiry(PATIENCE).present(bank, demand)).await,
         Err(error) => Err(error),
     };
     let status = this.update(|bank| bank.hear_of_request(this, request, &state));

@@ -9,6 +9,7 @@ use vatkeep_sdk::{Answers, Eventual, Replies, declare_items, granted, prelude::*
 use super::{
     Bank, Order, Payee, Payment, RELAYED, THE_HUB, aliases,
     clerk::{self, Forwarding, Heard, take_ends},
+    hubs::await_hub,
     intake::{self, ARRIVAL},
     lots::{Lot, Progress, Slip, Stage, Terms},
     orders::{SETTLING, check_terms},
@@ -88,10 +89,11 @@ impl Trip {
         Self { client: Client::Gone, ..self }
     }
 
-    pub async fn wait(&self) {
+    pub async fn wait(&self, bank: Ref<Bank>) {
         let patience = self.ids.is_empty().then(|| Moment::now() + SLOW);
         let until = self.messages.iter().map(Message::due).chain(patience).min().expect("it has a message");
-        _ = timeout_at(until, first(&Vec::from_iter(self.messages.iter().map(|it| it.parts.next)))).await;
+        let answers = Vec::from_iter(self.messages.iter().map(|it| it.parts.next));
+        await_hub(bank, &answers, self.messages[0].since, until).await;
     }
 }
 
@@ -251,6 +253,7 @@ impl<'a, 'b> Round<'a, 'b> {
         let may_leave =
             self.bank.hub.as_deref() == Some(hub) && history == incarnation() && Moment::now().0 < until;
         let rest = match end {
+            None if self.bank.has_given_up(message.since) => Some(Resolved::Alone),
             None if Moment::now() < message.due() => None,
             None => Some(Resolved::Failed(silent(THE_HUB))),
             Some(Break::Call(error)) if error.code() == Some(Code::NoSuchMethod) => Some(Resolved::Alone),
@@ -308,7 +311,7 @@ impl<'a, 'b> Round<'a, 'b> {
                 _ => self.replies.fulfil(self.lot.terms.slips[nth].seat, payment),
             }
         }
-        if Moment::now() >= message.due() && !open.is_empty() {
+        if !open.is_empty() && (Moment::now() >= message.due() || self.bank.has_given_up(message.since)) {
             let open = open.into_iter().map(|(place, nth)| (place, self.hand_over_sent(nth, message.since)));
             let open = open.collect();
             clerk::forward(self.this, Forwarding { parts: message.parts, open });

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     PATIENCE, Page, answer, check_address,
     companion::{self, be_informed},
-    for_now,
+    for_now, heard,
     messages::Side,
     refusal,
 };
@@ -84,13 +84,9 @@ pub(super) fn peer(address: &str) -> Ref<Peer> {
 
 /// Asks them all at once. Each must answer.
 async fn ask<'a, T: Data>(questions: impl Iterator<Item = (&'a String, Promise<T>)>) -> Result<Vec<T>> {
-    let (questions, until) = (Vec::from_iter(questions), Moment::now() + PATIENCE);
-    let mut answers = Vec::new();
-    for (hub, question) in questions {
-        let left = Duration::from_millis(until.0.saturating_sub(Moment::now().0));
-        answers.push(answer(&format!("the hub {hub}"), left, question).await?);
-    }
-    Ok(answers)
+    let (hubs, questions): (Vec<_>, Vec<_>) = questions.unzip();
+    _ = timeout(PATIENCE, join_all(&questions)).await;
+    hubs.iter().zip(questions).map(|(hub, it)| heard(&format!("the hub {hub}"), it.settled())).collect()
 }
 
 async fn standings(hubs: &[String]) -> Result<Vec<Standing>> {

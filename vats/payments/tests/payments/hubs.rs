@@ -370,3 +370,31 @@ fn the_built_hub_adds_up_a_thousand_positions_of_each_of_four() {
     let positions = hubs[0].close_window(1).wait().unwrap().positions;
     assert_eq!(Vec::from_iter(positions.iter().map(|it| it.net)), [-4, 4].repeat(500));
 }
+
+#[test]
+fn what_waits_for_a_silent_hub_ends_as_the_bank_leaves_it() {
+    let world = World::new();
+    let linked = Linked::new(&world, 2);
+    let (scheme, north) = (&linked.scheme, linked.scheme.banks[0]);
+    world.cut(linked.centres[0].kernel, scheme.kernels[0]);
+    let orders = [order("by-alias", "bo@south", 1), order_to("by-number", "south", 1, 2)];
+    let calls = orders.clone().map(|it| north.pay(it));
+    let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+    assert_eq!(fate(north.pay(Order { queue, ..order_to("queued", "south", 1, 4) }).wait()), "queued");
+    let request = north.request(fee(scheme, "fee", 1, 8));
+    world.advance(Duration::from_secs(2));
+    assert!(calls.iter().all(|it| it.poll().is_none()));
+
+    linked.send_through(0, 1);
+    world.advance(Duration::from_secs(3));
+    let fates = calls.map(|it| it.poll().map(fate));
+    assert_eq!(fates, [Some("committed".into()), Some("later: unavailable".into())]);
+    assert_eq!(request.poll().map(|it| it.map_err(code)), Some(Err("later: unavailable".into())));
+    assert_eq!(fate(north.payment(1, "queued", None).wait().map(Option::unwrap)), "committed");
+    orders.into_iter().for_each(|it| assert_eq!(fate(north.pay(it).wait()), "committed"));
+    // The old hub now gets what was sent to it.
+    world.heal();
+    world.advance(A_WHILE);
+    assert_eq!(scheme.balances(), [OPENING - 7, OPENING + 7, OPENING]);
+    assert_eq!(scheme.audit(&linked.close(0, 1)).len(), 3);
+}
