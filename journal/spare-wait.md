@@ -9,7 +9,7 @@ So `main.toml` took about 1,200 µs a swap, and a ledger that 1,000 members call
 |---|---|
 | The operator's `spare_wait_ms` | A fifth of it, since a settlement waits for five groups. It also caps every other gap. |
 | Otherwise, the path | A thirtieth of two round trips to a peer and five rounds of the log, up to 8 ms |
-| The thread's load, with its wait for a core | Up to 1 ms for each peer that a group writes to, and 12 ms in all. It grows from 70% of load while it is within two round trips, and from 88% otherwise. |
+| The thread's load, with its wait for a core | Up to 1 ms for each peer that a group writes to, from 70% of load, while that is within two round trips. Otherwise 0.1 ms for each, from 88%. It is 12 ms at most. |
 
 ## Figures
 
@@ -40,6 +40,28 @@ The load rule by itself then took 7% more, **for 6.5 ms of the p99.** The guess 
 | Its CPU a swap, µs | 90, 86, 88 | 100, 99, 98 |
 
 The first is better where links have a delay, and the second where they have none. So the shipped rule takes each by the round trip. **That mixture was not timed,** nor was the rule for the path by itself.
+
+## A full thread with few peers
+
+With batch rows `main.toml`'s p99 had gone from 26 ms to 37. Short runs on a shared machine, each twice, divided that:
+
+| | p99, ms |
+|---|---|
+| 0.7.0 | 39, 37 |
+| The new kernel and modules | 47, 46 |
+| The new kernel, with 0.7.0's modules | 35, 36 |
+| The new kernel and modules, with gaps of at most 1 ms | 37, 38 |
+
+The escrow's gathering had been suspected. But the new modules only take about 7% more for a lone swap, and that puts the busiest thread past 88%. Its gap then grew to 1 ms for each of its 11 peers, and gathered little, since it has 50 escrows.
+A peer costs a group about 0.05 ms, so that was twenty times what it could save.
+
+| For each peer, from 88% | 1 ms (b4b13c85) | 0.25 ms |
+|---|---|---|
+| `main`: p99, ms | 31, 50, 35 | 34, 33, 34 |
+| `national` for 10 s: p99, ms, with none refused | 90, 96, 112 | 98, 124, 95 |
+| `bench settle` on four cores, thousands a second | 72, 66, 56 | 72, 54, 69 |
+
+Those ran in turn on 32 idle cores; the slowest of each had a starved host. A quarter cost nothing, but still left gaps of 3 ms. So the rule has 0.1 ms, which leaves twelve kernels alone, and still grows at a ledger that takes over 10,000 messages a second from different peers.
 
 ## Missed
 

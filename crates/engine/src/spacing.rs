@@ -27,7 +27,8 @@ const MOST_UNASKED_SPARE_US: u64 = 40_000;
 /// Nor is a wait any use to a thread that is short of time. So from the first of these loads to the second, its gap grows to so
 /// much for each peer that a group writes to, and for the group's own sync.
 const SHORT_OF_TIME_PERCENT: (u64, u64) = (88, 98);
-/// It grows sooner, by these, for as long as it is within a settlement's two round trips to a peer.
+const SHORT_GAP_PER_PEER_US: u64 = 100;
+/// It grows sooner and further, by these, for as long as it is within a settlement's two round trips to a peer.
 const BUSY_PERCENT: (u64, u64) = (70, 95);
 const BUSY_GAP_PER_PEER_US: u64 = 1000;
 const MOST_BUSY_GAP_US: u64 = 12_000;
@@ -97,10 +98,12 @@ impl Spacing {
     }
 
     fn busy_gap_us(&self) -> u64 {
-        let widest_us = MOST_BUSY_GAP_US.min((self.last_peers + 1) * BUSY_GAP_PER_PEER_US);
-        let gap_us =
-            |(least, most)| widest_us * (self.load_percent.clamp(least, most) - least) / (most - least);
-        gap_us(BUSY_PERCENT).min(2 * self.peer_round_trip_us).max(gap_us(SHORT_OF_TIME_PERCENT))
+        let gap_us = |(least, most), per_peer_us: u64| {
+            let widest_us = MOST_BUSY_GAP_US.min((self.last_peers + 1) * per_peer_us);
+            widest_us * (self.load_percent.clamp(least, most) - least) / (most - least)
+        };
+        let busy_us = gap_us(BUSY_PERCENT, BUSY_GAP_PER_PEER_US).min(2 * self.peer_round_trip_us);
+        busy_us.max(gap_us(SHORT_OF_TIME_PERCENT, SHORT_GAP_PER_PEER_US))
     }
 
     pub fn note_load(&mut self, percent: u64) {
@@ -229,8 +232,8 @@ mod tests {
             };
             gaps_with_us(&mut Spacing::new(false, spare_us), SYNC_US, seal)[99]
         };
-        assert_eq!([gap_us(None, 70, 11), gap_us(None, 100, 2)], [SYNCS_PER_GAP * SYNC_US, 3000]);
-        assert_eq!([gap_us(None, 100, 50), gap_us(Some(10_000), 100, 50)], [MOST_BUSY_GAP_US, 2000]);
+        assert_eq!([gap_us(None, 100, 11), gap_us(None, 100, 29)], [SYNCS_PER_GAP * SYNC_US, 3000]);
+        assert_eq!([gap_us(None, 100, 200), gap_us(Some(10_000), 100, 50)], [MOST_BUSY_GAP_US, 2000]);
     }
 
     #[test]
