@@ -8,7 +8,7 @@ use anyhow::Result;
 use tokio::time::sleep;
 use vatkeep_rig::probe::Beside;
 
-use crate::bank::{ANY_SWAP, Arrivals, Bank, Busy, Draw};
+use crate::bank::{ANY_SWAP, Arrivals, Bank, Busy, Draw, Scheme};
 use crate::report::Report;
 use crate::rig::Rig;
 use crate::waits::{Waits, seconds};
@@ -53,6 +53,20 @@ impl Bystanders {
             let bank = shared.clone();
             async move { bank.settle(&deal, Busy::Retry).await }
         })?;
+        Self::watch(args, rig, bank, arrivals).await
+    }
+
+    /// They pay by name instead, between any two banks.
+    pub async fn start_by_name(args: &Args, rig: &Rig, scheme: Arc<Scheme>) -> Result<Self> {
+        let bank = scheme.books.clone();
+        let arrivals = bank.arrivals_by(args.bystanders.into(), ANY_SWAP, move |deal| {
+            let scheme = scheme.clone();
+            async move { scheme.pay(&deal, false).await.map(|()| true) }
+        })?;
+        Self::watch(args, rig, bank, arrivals).await
+    }
+
+    async fn watch(args: &Args, rig: &Rig, bank: Arc<Bank>, arrivals: Arrivals) -> Result<Self> {
         let probe = args.probe.then(|| Beside::start(rig.network.root())).transpose()?;
         sleep(args.calm_s / 5).await;
         let start = Instant::now();

@@ -24,6 +24,7 @@ mod members;
 mod overload;
 mod pair;
 mod pay;
+mod payroll;
 mod peers;
 mod plant;
 mod protocols;
@@ -103,6 +104,8 @@ enum Benchmark {
     Members(members::Args),
     /// A file of payments, beside instant ones.
     File(file::Args),
+    /// `vatkeep payroll`, beside instant payments from the same bank.
+    Payroll(payroll::Args),
     /// Garbage cycles across kernels, beside live ones.
     Cycles(cycles::Args),
     /// A steady stream of dropped references on one pair.
@@ -135,6 +138,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Probe(args) => tokio::task::block_in_place(|| rounds::probe_across(args, rig, out)),
             Benchmark::Protocols(args) => protocols::run(args, rig, out).await,
             Benchmark::Pay(args) => pay::run(args, rig, out).await,
+            Benchmark::Payroll(args) => payroll::run(args, rig, out).await,
             Benchmark::Refill(args) => refill::run(args, rig, out).await,
             Benchmark::Aged(args) => aged::run(args, rig, out).await,
             Benchmark::Archive(args) => archive::run(args, rig, out).await,

@@ -1,10 +1,10 @@
 vatkeep_sdk::export!(vatkeep_payments::bank::run);
 vatkeep_sdk::routine! {
-    payments: [pay, pay_row, cancel, return_payment, request, accept, decline],
+    payments: [pay, pay_row, pay_rows, cancel, return_payment, request, accept, decline],
     reads: [ledger_address,
         address, check_payee, payment, queued, requests, statement, balance_at, currency, follow, window, window_payments,
         paid_rows, payroll_payers, evidence
     ],
-    repeatable: [pay, pay_row, cancel, return_payment, request, accept, decline],
+    repeatable: [pay, pay_row, pay_rows, cancel, return_payment, request, accept, decline],
     private: [set_aliases, remove_aliases],
 }

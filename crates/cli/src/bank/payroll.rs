@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use serde::Serialize;
 use serde_json::json;
+use tokio::sync::Semaphore;
 use vatkeep_client::{
     Error,
     payments::{Bank, Order, Payee, Payment, PaymentOutcome},
@@ -24,12 +25,18 @@ use crate::operator::Global;
 use crate::output::{Consent, count, printable, with_progress};
 use crate::{Exit, files};
 
+/// Rows go in lists, and so many of those are under way. More would be faster, and would keep other payments waiting longer.
+const LIST_ROWS: usize = 64;
+const LISTS_AT_ONCE: usize = 12;
+const LEAST_LISTS: usize = 2;
+/// A row that its list has not paid goes alone.
 const AT_ONCE: usize = 256;
 /// Each bank has its share of those places, but at least these, so one that is away holds up no other's rows.
 const LEAST_SHARE: usize = 32;
 /// After this many rows in a row have had no outcome, no more are sent. Of one bank's it takes its places, or [`AT_ONCE`]
 /// that are short of funds.
 const MOST_UNFINISHED: usize = 8 * AT_ONCE;
+const LOOKED_UP_AT_ONCE: usize = 500;
 const MAX_ID_BYTES: usize = 100;
 
 #[derive(clap::Args)]
@@ -74,6 +81,7 @@ struct Row {
     /// `None` until it is sent, or found to have been paid.
     answer: Option<Result<Payment, Error>>,
     was_paid: bool,
+    is_paid_in_list: bool,
 }
 
 impl Row {
@@ -81,6 +89,7 @@ impl Row {
     fn judge(&self, money: &Money) -> Result<&str, Problem> {
         let (line, order) = (self.line, &self.order);
         let (unfinished, code, reason) = match &self.answer {
+            None if self.is_paid_in_list => return Ok(&order.id),
             None => (true, None, "it was not sent this time".to_owned()),
             Some(Ok(paid)) if paid.outcome == PaymentOutcome::Committed => {
                 if (paid.account, paid.amount, &paid.reference)
@@ -158,13 +167,20 @@ impl Payroll {
         }
         for (line, order) in read {
             match order {
-                Ok(order) => rows.push(Row { line, order, answer: None, was_paid: false }),
+                Ok(order) => {
+                    rows.push(Row { line, order, answer: None, was_paid: false, is_paid_in_list: false })
+                }
                 Err(error) => problems.push(Problem::new(line, None, error.to_string())),
             }
         }
         let mut paid = Vec::new();
         if problems.is_empty() {
-            look_up(&bank, self.account, &mut rows).await?;
+            let payers = async || {
+                insist(async || bank.0.read::<Vec<u64>>(bank.1, "payroll_payers", &(&self.id,)).await).await
+            };
+            if !payers().await.is_ok_and(|it| it.is_empty()) {
+                look_up(&bank, self.account, &mut rows).await?;
+            }
             let (new, sum) = tally(rows.iter().filter(|it| !it.was_paid));
             let others = match all as u64 - new {
                 0 => String::new(),
@@ -173,8 +189,7 @@ impl Payroll {
             let (payments, sum) = (count(new, "payment"), money.label(sum));
             self.consent
                 .ask(format_args!("Account {} makes {payments}, of {sum} in all.{others}", self.account))?;
-            let mut others: Vec<u64> =
-                insist(async || bank.0.read(bank.1, "payroll_payers", &(&self.id,)).await).await?;
+            let mut others = payers().await?;
             others.retain(|it| *it != self.account);
             pay(&bank, &sheet, &others, &mut rows).await;
             paid = sort_out(&rows, &money, &mut problems);
@@ -208,7 +223,7 @@ impl Payroll {
 
 /// Finds the rows that earlier sendings paid.
 async fn look_up(bank: &Bank, account: u64, rows: &mut [Row]) -> Result<()> {
-    for rows in rows.chunks_mut(AT_ONCE) {
+    for rows in rows.chunks_mut(LOOKED_UP_AT_ONCE) {
         let ids = Vec::from_iter(rows.iter().map(|it| &it.order.id));
         let paid: Vec<Option<Payment>> = insist(async || bank.0.read(bank.1, "paid_rows", &(account, &ids)).await)
             .await
@@ -235,10 +250,14 @@ async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
     }
     let unpaid: usize = by_bank.values().map(Vec::len).sum();
     let (done, overall) = (Cell::new(all - unpaid), Cell::new(0));
-    let pay_bank = async |rows: Vec<&mut Row>| {
+    let takes_lists = Cell::new(others.is_empty());
+    let pay_bank = async |mut rows: Vec<&mut Row>| {
         let (places, unfinished) = ((AT_ONCE * rows.len() / unpaid).max(LEAST_SHARE), Cell::new(0));
+        let (lists, alone) = ((LISTS_AT_ONCE * rows.len() / unpaid).max(LEAST_LISTS), Semaphore::new(places));
+        let goes_on = || unfinished.get() < AT_ONCE && overall.get() < MOST_UNFINISHED;
         let pay = async |row: &mut Row| {
-            if unfinished.get() < AT_ONCE && overall.get() < MOST_UNFINISHED {
+            let _place = alone.acquire().await;
+            if goes_on() {
                 let others = Vec::from_iter(others.iter().map(|&it| (it, sheet.row_id(it, &row.order.to))));
                 let answer: Result<Payment, _> =
                     insist(async || bank.0.call(bank.1, "pay_row", &(&row.order, &others)).await).await;
@@ -251,9 +270,28 @@ async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
                 row.was_paid = answer.as_ref().is_ok_and(|it| it.id != row.order.id);
                 row.answer = Some(answer);
             }
-            done.update(|done| done + 1);
         };
-        futures::stream::iter(rows).map(pay).buffer_unordered(places).collect::<()>().await;
+        let pay_list = async |rows: &mut [&mut Row]| {
+            if goes_on() && takes_lists.get() {
+                let orders = Vec::from_iter(rows.iter().map(|it| &it.order));
+                let answer = bank.0.call::<Vec<bool>>(bank.1, "pay_rows", &(orders,)).await;
+                takes_lists.set(!answer.as_ref().is_err_and(|it| it.code == vatkeep_api::Code::NoSuchMethod));
+                for (row, is_paid) in rows.iter_mut().zip(answer.unwrap_or_default()) {
+                    row.is_paid_in_list = is_paid;
+                }
+                if rows.iter().any(|it| it.is_paid_in_list) {
+                    [&unfinished, &overall].map(Cell::take);
+                }
+            }
+            futures::future::join_all(rows.iter_mut().filter(|it| !it.is_paid_in_list).map(|it| pay(it)))
+                .await;
+            done.update(|done| done + rows.len());
+        };
+        futures::stream::iter(rows.chunks_mut(LIST_ROWS))
+            .map(pay_list)
+            .buffer_unordered(lists)
+            .collect::<()>()
+            .await;
     };
     let paying = futures::future::join_all(by_bank.into_values().map(pay_bank));
     with_progress(paying, async || format!("{} of {all} rows", done.get())).await;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -145,6 +146,22 @@ impl Scheme {
         );
         self.books.expect(deal);
         Ok(())
+    }
+}
+
+impl Scheme {
+    /// A payroll's file, and what it is to move. The first bank's first account pays each of the banks' next accounts in turn.
+    pub fn draw_payroll(&self, rows: u64) -> (String, Vec<Deal>) {
+        let (mut file, mut deals) = ("to,name,amount,reference\n".to_owned(), Vec::new());
+        let (mut rng, banks) = (SmallRng::seed_from_u64(rows), self.banks.len() as u64);
+        for nth in 0..rows {
+            let (bank, account, cents) =
+                ((nth % banks) as usize, 1 + nth / banks, rng.random_range(50_000..900_000));
+            let (to, name) = (format!("{}@{}", alias(account), member(bank)), holder(account));
+            file += &format!("{to},{name},{}.{:02},Wages for March\n", cents / 100, cents % 100);
+            deals.push(Deal { escrow: 0, legs: vec![(0, 0, -cents), (bank, account, cents)] });
+        }
+        (file, deals)
     }
 }
 

@@ -7,7 +7,7 @@ use super::{
     Bank, Kept, log, requests,
     service::{self, Service},
 };
-use crate::{RequestState, SLICE_ROWS};
+use crate::{RequestState, SLICE_ROWS, messages::Status};
 
 const FIRST_CHASE: Duration = Duration::from_secs(60);
 const RAREST_CHASE: Duration = Duration::from_secs(3600);
@@ -76,6 +76,11 @@ impl Errand {
     /// It is a call of its own, so that the errand can go on while it is slow.
     pub async fn offer(this: Ref<Self>, kept: Kept) -> Result<()> {
         service::offer(this.read(|errand| errand.bank), &kept).await
+    }
+
+    /// The same, for one that has left with others.
+    pub async fn hear(this: Ref<Self>, kept: Kept, answer: (Promise<Status>,)) -> Result<()> {
+        super::runs::hear(this.read(|errand| errand.bank), &kept, answer.0).await
     }
 
     #[on_group_end]

@@ -23,7 +23,9 @@ pub(super) const ARRIVAL: Duration = Duration::from_secs(120);
 impl Bank {
     /// Whether a call may be about to store an order under this key.
     pub(super) fn is_arriving(&self, key: &OrderKey) -> bool {
-        self.arriving.get(key).is_some_and(|(_, until)| Moment::now() < until) || self.lots.is_arriving(key)
+        let has = |key: &OrderKey| self.arriving.get(key).is_some_and(|(_, until)| Moment::now() < until);
+        let list = super::payrolls::payroll_of(&key.1).map(|it| super::rolls::arrival_of(key.0, it));
+        has(key) || self.lots.is_arriving(key) || list.is_some_and(|it| has(&it))
     }
 
     pub(super) fn arrive(&mut self, key: &OrderKey, until: Moment) {

@@ -53,6 +53,8 @@ pub(crate) enum State {
     NoRequest(String),
     /// Each sending of a payroll's row has done nothing.
     NoRow(OrderKey),
+    /// Pending rows of one payroll, and the account that pays them.
+    Rows(String, u64, Vec<super::rolls::Row>),
 }
 
 impl Bank {
@@ -97,16 +99,7 @@ impl Bank {
                     code,
                     reason,
                 };
-                let kept = Kept { alias, ..payment.into() };
-                self.spill(&kept.payment.key());
-                // Any later state ends an open order.
-                let was_open = self.orders.get(&kept.payment.key()).is_some_and(|it| it.payment.is_open());
-                if outcome != Outcome::Pending || was_open {
-                    self.recover_order(this, kept.clone());
-                }
-                if outcome == Outcome::Pending {
-                    self.recover_row(&kept);
-                }
+                self.take_order(this, Kept { alias, ..payment.into() });
             }
             State::Request {
                 id,
@@ -123,6 +116,22 @@ impl Bank {
             }
             State::NoRequest(id) => _ = self.withdraw_request(&id),
             State::NoRow(key) => self.end_presumption(&key),
+            State::Rows(payroll, account, rows) => {
+                let rows = rows.into_iter().filter_map(|row| row.pending(&payroll, account));
+                rows.for_each(|row| self.take_order(this, row));
+            }
+        }
+    }
+
+    fn take_order(&mut self, this: Ref<Self>, kept: Kept) {
+        self.spill(&kept.payment.key());
+        let is_pending = kept.payment.outcome == Outcome::Pending;
+        // Any later state ends an open order.
+        if !is_pending || self.orders.get(&kept.payment.key()).is_some_and(|it| it.payment.is_open()) {
+            self.recover_order(this, kept.clone());
+        }
+        if is_pending {
+            self.recover_row(&kept);
         }
     }
 

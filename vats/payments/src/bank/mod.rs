@@ -20,6 +20,8 @@ mod reader;
 mod requests;
 mod returns;
 mod review;
+mod rolls;
+mod runs;
 mod sendings;
 mod service;
 mod survey;
@@ -180,6 +182,9 @@ pub struct Bank {
     /// Those of its scheme that it does not send through.
     #[map(name = "other_hubs")]
     other_hubs: Map<String, ()>,
+    /// Each payroll's name with each name of a ledger that its [lists](rolls) have had.
+    #[map(name = "listed_ledgers")]
+    listed_ledgers: Map<(String, String), ()>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -370,6 +375,7 @@ impl Vat for Bank {
             waits: Map::new(),
             row_escrows: Map::new(),
             left: Map::new(),
+            listed_ledgers: Map::new(),
             noted: Map::new(),
             wants: Map::new(),
             limited: Map::new(),
@@ -502,6 +508,11 @@ impl Bank {
         others: Option<Vec<(u64, String)>>,
     ) -> Result<Payment> {
         payrolls::receive(this, &order, Some(&others.unwrap_or_default())).await
+    }
+
+    /// Pays those of one account's rows of one payroll that are plainly new, and says which. Give any other to `pay_row`.
+    pub async fn pay_rows(this: Ref<Self>, orders: Vec<Order>) -> Result<Vec<bool>> {
+        rolls::pay(this, &orders).await
     }
 
     /// The accounts that have sent rows of a payroll.

@@ -299,7 +299,6 @@ impl Bank {
     }
 
     /// Sends orders in as few messages as it can, and in this order. Any answer but a status is for [`hear`].
-    #[expect(dead_code, reason = "queues and payrolls have yet to send lists")]
     pub(super) fn dispatch_all(
         &mut self,
         this: Ref<Self>,
@@ -362,7 +361,6 @@ pub(super) async fn send_and_ask(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Re
 }
 
 /// The same, for an order that has left in a list.
-#[expect(dead_code, reason = "queues and payrolls have yet to send lists")]
 pub(super) async fn hear(
     bank: Ref<Bank>,
     kept: &Kept,

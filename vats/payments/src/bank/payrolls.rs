@@ -203,14 +203,22 @@ impl Bank {
         ensure!(self.hub.is_some(), "{NO_HUB}");
         let key = row.payment.key();
         let is_new = own.is_none();
+        let row = &Kept { serial: 0, ..row.clone() };
         if is_new {
             self.presume_sent(row);
+        } else if own.is_some_and(|it| it.payment.outcome == Outcome::Pending && it.serial != 0) {
+            // It may now go to a hub that has another ledger of that name.
+            self.orders.insert(&key, row);
         }
         if is_new || self.claims.get(&claim).as_ref() != Some(&key) {
             self.keep_claim(claim, &key);
             self.record(&log::of_order(&key));
         }
         Ok(row.clone())
+    }
+
+    pub(super) fn note_no_row(&self, key: OrderKey) {
+        _ = write(self.place.party, random(), &Note::State(self.author(), State::NoRow(key)));
     }
 
     fn keep_claim(&mut self, claim: Claim, key: &OrderKey) {
@@ -469,7 +477,7 @@ async fn pay(
     let (answer, key) = (send_and_ask(bank, &holder, order.mode()).await, holder.payment.key());
     bank.read(|bank| {
         if answer.is_err() && history == incarnation() && bank.order(&key).is_none() {
-            _ = write(bank.place.party, random(), &Note::State(bank.author(), State::NoRow(key.clone())));
+            bank.note_no_row(key.clone());
         }
     });
     answer.map(|(payment, is_so)| {

@@ -2,7 +2,7 @@
 //!
 //! An offer may reach the ledger long after it left, so none leaves until the account has its funds. One that is short holds
 //! up those behind it. One that fails or is slow for a cause of its own, such as its payee's bank, is passed over for now,
-//! and those behind it must leave it its funds.
+//! and those behind it must leave it its funds. While nothing fails, all that are funded leave in [runs](super::runs).
 
 use vatkeep_sdk::prelude::*;
 
@@ -13,6 +13,7 @@ use super::{
     limits::Want,
     orders,
     queue::{Due, Turn},
+    runs::{self, Unended},
     sendings::{IdState, id_state},
     switch,
 };
@@ -25,7 +26,7 @@ use crate::{
 };
 
 /// An offer that is still on hold after this long waits for its payee's bank.
-const SLOW: Duration = Duration::from_secs(2);
+pub(super) const SLOW: Duration = Duration::from_secs(2);
 
 /// An account that leaves it to another to try a limit still tries this often, since a split ledger has several.
 const RAREST_TRY: Duration = Duration::from_secs(600);
@@ -91,14 +92,21 @@ impl Bank {
         self.newcomers.get(&kept.payment.account).is_some_and(|it| Some(it) < kept.turn())
     }
 
-    /// Does nothing if another order may have come ahead of this one since it was found.
+    /// Not if another order may have come ahead of this one since it was found.
+    pub(super) fn may_offer(&self, errand: Ref<Errand>, kept: &Kept) -> bool {
+        self.is_ready() && self.is_errand_of(kept.payment.account, errand) && !self.is_overtaken(kept)
+    }
+
     fn begin_offer(&mut self, errand: Ref<Errand>, kept: &Kept, kept_back: i64) {
-        let account = kept.payment.account;
-        if self.is_ready() && self.is_errand_of(account, errand) && !self.is_overtaken(kept) {
+        if self.may_offer(errand, kept) {
             self.give_turn(kept, kept_back);
-            let offer = Offer { id: kept.payment.id.clone(), serial: kept.serial, end: errand.offer(kept) };
-            self.offers.insert(&account, &offer);
+            self.attend(kept, errand.offer(kept));
         }
+    }
+
+    fn attend(&mut self, kept: &Kept, end: Promise<()>) {
+        let offer = Offer { id: kept.payment.id.clone(), serial: kept.serial, end };
+        self.offers.insert(&kept.payment.account, &offer);
     }
 }
 
@@ -123,6 +131,12 @@ pub(super) struct Service {
     /// The payees' ledgers that this pass has found to be away.
     #[serde(default, rename = "away")]
     away: Vec<String>,
+    /// What its last run has left open, which it judges in its turn.
+    #[serde(default, rename = "unended")]
+    unended: Option<Unended>,
+    /// When the offer that it takes up from those became slow.
+    #[serde(default, rename = "slow_at")]
+    slow_at: Option<Moment>,
 }
 
 /// What follows a step.
@@ -201,22 +215,45 @@ impl Service {
         }
         let (is_out, is_voided) = bank.read(|bank| (bank.awaits_answer(key), bank.voided.contains(key)));
         let is_over = is_voided || kept.due().1 <= now();
-        if is_out || !is_over && self.away.contains(&kept.payment.payee.ledger) {
+        let is_away = !is_over && self.away.contains(&kept.payment.payee.ledger);
+        if let Some((end, slow_at)) = self.unended.as_mut().and_then(|it| it.take(kept)).filter(|_| !is_away)
+        {
+            self.slow_at = Some(slow_at);
+            bank.update(|bank| bank.attend(kept, end));
+            return Next::GoOn;
+        }
+        if is_out || is_away {
             return self.pass(bank, kept, true).await;
         }
-        let next = if is_over { Ok(Next::GoOn) } else { self.check_funds(bank, kept).await };
+        let mut free = 0;
+        let next = if is_over { Ok(Next::GoOn) } else { self.check_funds(bank, kept, &mut free).await };
         if next == Ok(Next::GoOn) {
             self.short = None;
-            bank.update(|bank| bank.begin_offer(errand, kept, self.kept_back));
+            self.offer_from(bank, errand, kept, free).await;
         }
         next.unwrap_or(Next::Poll)
     }
 
+    /// After any failure one goes alone, so that what has to wait costs little.
+    async fn offer_from(&mut self, bank: Ref<Bank>, errand: Ref<Errand>, kept: &Kept, free: i64) {
+        let run = bank.read(|bank| match kept.due().1 <= now() {
+            _ if self.failures > 0 => Vec::new(),
+            true => bank.overdue_from(kept),
+            false => bank.funded_from(kept, free, self.kept_back, &self.away),
+        });
+        if run.len() < 2 {
+            return bank.update(|bank| bank.begin_offer(errand, kept, self.kept_back));
+        }
+        self.unended = runs::offer(bank, errand, &run).await;
+        self.failures = self.unended.is_some().into();
+    }
+
     /// An order that is short is offered all the same if that can only tell its fate.
-    async fn check_funds(&mut self, bank: Ref<Bank>, kept: &Kept) -> Result<Next> {
+    async fn check_funds(&mut self, bank: Ref<Bank>, kept: &Kept, found: &mut i64) -> Result<Next> {
         let funds = funds_if_any(bank, self.account).await?;
         // A hold of one that it has gone past may have been dropped since.
         let free = funds.as_ref().map(|it| it.balance.saturating_sub(it.held.max(self.on_hold)));
+        *found = free.unwrap_or(0);
         if free >= Some(kept.payment.amount.saturating_add(self.kept_back)) {
             return Ok(Next::GoOn);
         }
@@ -232,7 +269,9 @@ impl Service {
 
     async fn follow(&mut self, bank: Ref<Bank>, kept: &Kept, offer: Promise<()>) -> Next {
         let key = &kept.payment.key();
-        let end = timeout(SLOW, offer).await.ok().filter(|_| !bank.read(|bank| bank.awaits_answer(key)));
+        let slow_at = self.slow_at.take().unwrap_or(Moment::now() + SLOW);
+        let end =
+            timeout_at(slow_at, offer).await.ok().filter(|_| !bank.read(|bank| bank.awaits_answer(key)));
         if end.is_none() && !id_state(bank, key).await.is_ok_and(|it| it != IdState::Unused) {
             // It has yet to reach the ledger, so the hub is away for all.
             if offer.settled().is_some() {
@@ -277,6 +316,9 @@ impl Service {
             bank.read(|bank| bank.is_in_doubt(key)) && id_state(bank, key).await == Ok(IdState::Held);
         let sum = if is_held { &mut self.on_hold } else { &mut self.kept_back };
         *sum = sum.saturating_add(payment.amount);
+        for (turn, amount) in bank.read(|bank| bank.bound_away_after(kept, &self.away)) {
+            (self.passed, self.kept_back) = (Some(turn), self.kept_back.saturating_add(amount));
+        }
         Next::GoOn
     }
 }
@@ -331,9 +373,13 @@ async fn is_only_short(bank: Ref<Bank>, kept: &Kept) -> Result<bool> {
 
 /// Fails only if the order stays open.
 pub(super) async fn offer(bank: Ref<Bank>, kept: &Kept) -> Result<()> {
-    match orders::send(bank, kept, Mode::Offer).await {
+    take_answer(bank, kept, orders::send(bank, kept, Mode::Offer).await.map(drop))
+}
+
+pub(super) fn take_answer(bank: Ref<Bank>, kept: &Kept, answer: Result<()>) -> Result<()> {
+    match answer {
         Err(error) if is_lasting(&error) => orders::refuse(bank, kept, &error),
-        answer => _ = answer?,
+        answer => answer?,
     }
     Ok(())
 }

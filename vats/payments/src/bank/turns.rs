@@ -33,6 +33,13 @@ impl Bank {
         }
     }
 
+    /// The same for those that leave together, each of which the ledger takes only after the one before.
+    pub(super) fn give_turns(&mut self, account: u64, run: &[(Kept, i64)]) -> Promise<()> {
+        self.left.set_many(run.iter().filter_map(|(it, _)| Some((it.turn()?, Some(&it.payment.id)))));
+        let offers = Vec::from_iter(run.iter().map(|(kept, kept_back)| (&kept.payment.id, kept_back)));
+        self.place.party.call("keep_back_all", (account, offers, true))
+    }
+
     /// For one whose offer has ended, and left it in the queue.
     pub(super) fn end_turn(&mut self, kept: &Kept) {
         if !self.is_in_doubt(&kept.payment.key())

@@ -459,6 +459,13 @@ impl Switch {
         answer("the escrow", PATIENCE, escrow.call("names_of", (side, others))).await
     }
 
+    /// Each name's address, and then those of the ledgers that keep its accounts.
+    pub async fn homes_of(this: Ref<Self>, names: Vec<String>) -> Result<Vec<Vec<String>>> {
+        let (hub, bank) = called(this).await?;
+        let (escrow, _) = transfers::escrow_and_name(hub, &bank)?;
+        answer("the escrow", PATIENCE, escrow.call("homes_of", (names,))).await
+    }
+
     /// This hub's name for the ledger at an address.
     pub async fn name_at(this: Ref<Self>, address: String, preferred: String) -> Result<String> {
         let name = for_member(this, async |hub, _| {

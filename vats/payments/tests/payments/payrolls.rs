@@ -398,3 +398,115 @@ fn a_new_hub_at_the_old_ones_address_takes_no_paid_row_along() {
     assert_eq!(fate(bank.pay_row(&row, None).wait()), "error: no_bank");
     assert_eq!(bank.paid_rows(1, vec![row.id]).wait().unwrap(), [None]);
 }
+
+fn listed(orders: &[Order]) -> Vec<Order> {
+    orders.iter().map(|it| Order { may_wait: true, ..it.clone() }).collect()
+}
+
+fn nth_row(nth: u64) -> String {
+    format!("march/{nth:016x}")
+}
+
+#[test]
+fn a_list_pays_its_plainly_new_rows_and_leaves_the_rest_as_they_were() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let bank = scheme.banks[0];
+    scheme.ledgers[2].freeze(3, None).wait().unwrap();
+    let rows = listed(&[
+        Order { name: Some("Bo Baker".into()), ..order(&nth_row(0), "bo@south", 100) },
+        order(&nth_row(1), "cy@west", 200),
+        order_to(&nth_row(2), "south", 1, 1),
+        order(&nth_row(3), "no one@south", 1),
+        Order { name: Some("Cy Cooper".into()), ..order(&nth_row(4), "ann@north", 1) },
+        order_to(&nth_row(5), "nowhere", 1, 1),
+        order_to(&nth_row(6), "south", 2, 5000),
+        order_to(&nth_row(7), "west", 3, 1),
+        order_to(&nth_row(8), "west", 2, 0),
+    ]);
+    let paid = bank.pay_rows(&rows).wait().unwrap();
+    assert_eq!(paid, [true, true, false, false, false, false, false, false, false]);
+    assert_eq!(bank.pay_rows(&rows).wait().unwrap(), [false; 9]);
+    let alone = |nth: usize| bank.pay_row(&rows[nth], None).wait();
+    assert_eq!(alone(2).unwrap().id, nth_row(0));
+    assert_eq!(
+        [1, 3, 4, 5, 6, 7].map(|nth| fate(alone(nth))),
+        [
+            "committed",
+            "error: no_alias",
+            "error: name_mismatch",
+            "error: no_bank",
+            "later: insufficient_funds",
+            "refunded frozen"
+        ]
+    );
+    let corrected = Order { amount: 5, ..rows[6].clone() };
+    assert_eq!(bank.pay_rows(vec![corrected]).wait().unwrap(), [true]);
+    assert_eq!(scheme.balances(), [695, 1100, 1200]);
+    let anothers = Order { account: 2, ..order_to(&nth_row(9), "south", 3, 1) };
+    assert_eq!(bank.pay_rows(listed(&[anothers.clone()])).wait().unwrap(), [false]);
+    bank.pay_rows(listed(&[rows[0].clone(), anothers])).wait().unwrap_err();
+}
+
+#[test]
+fn a_backup_or_a_restore_at_any_step_of_a_list_pays_each_payee_once() {
+    for (steps, is_backup) in (0..90).step_by(2).flat_map(|it| [(it, false), (it, true)]) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, mut backups) = (scheme.banks[0], scheme.back_up(NORTH));
+        bank.pay_rows(listed(&[order(&nth_row(0), "bo@south", 300), order(&nth_row(1), "cy@west", 200)]));
+        (0..steps).for_each(|_| _ = world.step());
+        if is_backup {
+            backups = scheme.back_up(NORTH);
+            world.run();
+        }
+        scheme.restore(&backups);
+        let respelt =
+            listed(&[order_to(&nth_row(2), "south", 1, 300), order_to(&nth_row(3), "west", 1, 200)]);
+        bank.pay_rows(&respelt).wait().unwrap();
+        for row in respelt {
+            assert_eq!(fate(bank.pay_row(row, None).wait()), "committed", "{steps}");
+        }
+        assert_eq!(scheme.balances(), [500, 1300, 1200], "{steps}");
+    }
+}
+
+#[test]
+fn a_listed_row_that_is_pending_in_a_restore_keeps_its_payee_at_a_spare_hub() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    let (bank, worker, backups) = (scheme.banks[0], scheme.screen_credits(), scheme.back_up(NORTH));
+    world.cut(scheme.kernels[0], scheme.directory);
+    bank.pay_rows(listed(&[order(BY_ALIAS, "bo@south", 300)]));
+    world.advance(Duration::from_secs(1));
+    assert_eq!(scheme.ledgers[0].balance(1).wait().unwrap().held, 0);
+    world.heal();
+    worker.next().wait().unwrap();
+    world.restore(scheme.kernels[0], &backups[0].1);
+    world.advance(Duration::from_secs(2));
+    assert_eq!(bank.payment(1, BY_ALIAS, None).wait().unwrap().unwrap().outcome, Outcome::Pending);
+    scheme.move_to_a_spare_hub();
+    let respelt = order_to(BY_NUMBER, "south", 1, 300);
+    bank.pay_rows(listed(&[respelt.clone()]));
+    bank.pay_row(respelt, None);
+    world.advance(Duration::from_secs(1));
+    for question in worker.next().wait().unwrap() {
+        worker.answer(question, "accept").wait().unwrap();
+    }
+    assert_eq!(scheme.balances(), [700, 1300, 1000]);
+}
+
+#[test]
+fn lists_pay_an_account_once_under_all_its_ledgers_names() {
+    for steps in [0, 5, 10, 20, 1000] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        connect(scheme.centre.escrow, "sud", scheme.ledgers[1]);
+        let list = |nth, ledger| scheme.banks[0].pay_rows(listed(&[order_to(&nth_row(nth), ledger, 1, 100)]));
+        let first = list(0, "south");
+        (0..steps).for_each(|_| _ = world.step());
+        let answers = [first, list(1, "sud"), list(2, "west")].map(|it| it.wait().unwrap()[0]);
+        assert!(answers[0] != answers[1] && answers[2], "{steps}: {answers:?}");
+        assert_eq!(scheme.balances(), [800, 1100, 1100]);
+    }
+}

@@ -515,14 +515,120 @@ fn accounts_that_wait_for_one_limit_share_their_tries_and_are_paid_as_it_has_roo
     assert!(cranks[1] < 2 * cranks[0], "{cranks:?}");
 }
 
+impl Scheme<'_> {
+    /// Queues these behind one that is short, and cancels that, so that all have their turn at once.
+    fn queue_together(&self, orders: &[(&str, i64)], meanwhile: impl FnOnce()) {
+        self.queue_to("short", "south", i64::MAX, 1);
+        self.queue_to("first", "north", 1, 0);
+        orders
+            .iter()
+            .enumerate()
+            .for_each(|(nth, (to, amount))| self.queue_to(&nth.to_string(), to, *amount, 0));
+        meanwhile();
+        self.banks[0].cancel(1, "short");
+    }
+
+    fn limit(&self, ledger: usize, limit: u64) {
+        self.ledgers[ledger]
+            .mandate("hub", Terms { debit: Accounts::all(), credit: None, limit })
+            .wait()
+            .unwrap();
+    }
+}
+
 #[test]
-#[should_panic = "each waits for the one before"]
-fn known_issue_an_accounts_funded_queue_is_paid_one_at_a_time() {
+fn an_accounts_funded_queue_is_paid_many_at_a_time() {
     let world = World::new();
     let scheme = Scheme::new(&world);
-    scheme.pay(0, "first", "bo@south", 1);
-    world.cut(scheme.centre.kernel, scheme.kernels[1]);
-    (0..20).for_each(|nth| scheme.queue_to(&nth.to_string(), "south", 1, 0));
+    scheme.pay(0, "known", "bo@south", 1);
+    scheme.queue_together(&[("south", 1); 20], || world.cut(scheme.centre.kernel, scheme.kernels[1]));
     world.advance(Duration::from_secs(1));
-    assert!(scheme.ledgers[0].balance(1).wait().unwrap().held > 1, "each waits for the one before");
+    assert_eq!(scheme.ledgers[0].balance(1).wait().unwrap().held, 20);
+    world.heal();
+    assert_eq!(scheme.fates(["0", "19"]), ["committed"; 2]);
+    assert_eq!(scheme.balances(), [979, 1021, 1000]);
+}
+
+#[test]
+fn none_that_left_together_takes_the_funds_that_one_ahead_of_it_lacks() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for steps in 0..90 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let [north, _, west] = scheme.centre.tellers;
+        scheme.queue_together(&[("south", 800), ("south", 10), ("west", 10)], || ());
+        (0..steps).for_each(|_| _ = world.step());
+        let legs = vec![Leg::new(north, 1, -500), Leg::new(west, 1, 500)];
+        _ = scheme.centre.escrow.settle(Settlement::new("rival", legs)).wait();
+        let fates = scheme.fates(["0", "1", "2"]);
+        assert!(fates.iter().all(|it| *it == fates[0]), "{steps}: {fates:?}");
+        outcomes.insert(fates[0].clone());
+    }
+    assert_eq!(Vec::from_iter(outcomes), ["committed", "queued"]);
+}
+
+#[test]
+fn none_that_left_together_takes_the_room_in_a_limit_that_one_ahead_of_it_lacks() {
+    for limited in [0, 1] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        scheme.queue_together(&[("south", 5), ("south", 800), ("south", 10)], || scheme.limit(limited, 500));
+        assert_eq!(scheme.fates(["0", "1", "2"]), ["committed", "queued", "queued"], "{limited}");
+        scheme.limit(limited, 2000);
+        assert_eq!(scheme.fates(["1", "2"]), ["committed"; 2]);
+    }
+}
+
+#[test]
+fn a_long_queue_passes_an_absent_bank_in_few_steps_and_leaves_it_its_funds() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let mut orders = [("south", 3), ("west", 2)].repeat(199);
+    orders.push(("west", 6));
+    scheme.queue_together(&orders, || world.crash(scheme.kernels[1]));
+    assert_eq!(scheme.fates(["0", "1", "397", "398"]), ["queued", "committed", "committed", "queued"]);
+    world.restart(scheme.kernels[1]);
+    world.advance(A_WHILE);
+    assert_eq!(scheme.fates(["0", "396", "398"]), ["committed", "committed", "queued"]);
+    assert_eq!(scheme.balances(), [5, 1597, 1398]);
+    world.advance(HOUR);
+}
+
+#[test]
+fn a_crash_or_a_restore_at_any_step_of_a_run_pays_each_once() {
+    for (steps, is_restored) in (0..120).step_by(3).flat_map(|it| [(it, false), (it, true)]) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        scheme.queue_together(
+            &[("south", 400), ("west", 300), ("south", 200), ("west", 200), ("west", 1)],
+            || (),
+        );
+        (0..steps).for_each(|_| _ = world.step());
+        if is_restored {
+            let backups = scheme.back_up(NORTH);
+            world.run();
+            scheme.restore(&backups);
+        } else {
+            world.crash_and_restart(scheme.some_kernels(7)[steps / 3 % 3]);
+        }
+        _ = scheme.banks[0].cancel(1, "short").wait();
+        assert_eq!(scheme.fates(["2", "3", "4"]), ["committed", "queued", "queued"], "{steps}");
+        assert_eq!(scheme.balances(), [100, 1600, 1300], "{steps}");
+    }
+}
+
+#[test]
+fn overdue_payments_are_voided_many_at_a_time() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+    for nth in 0..50 {
+        scheme.banks[0].pay(Order { queue, ..order_to(&nth.to_string(), "south", 1, 5000) }).wait().unwrap();
+    }
+    world.advance(HOUR - A_WHILE);
+    let batches = || world.status(scheme.centre.kernel).counters.records;
+    let before = batches();
+    world.advance(A_WHILE);
+    assert_eq!(scheme.fates(["0", "49"]), ["refunded expired"; 2]);
+    assert!(batches() - before < 50, "{}", batches() - before);
 }

@@ -384,6 +384,12 @@ impl Escrow {
         self.check_has_log().map(|()| self.spellings(&side, &others))
     }
 
+    /// For that vat. Each name's address, and then those of the ledgers that keep its accounts. None unless it has them all.
+    pub fn homes_of(&self, names: Vec<String>) -> Result<Vec<Vec<String>>> {
+        ensure!(names.len() <= 1000, "name at most 1000 ledgers in one call");
+        self.check_has_log().map(|()| names.iter().map(|it| self.homes(it).unwrap_or_default()).collect())
+    }
+
     /// What ledgers' statements call this escrow.
     pub fn name(&self) -> String {
         self.name.clone()

@@ -262,6 +262,13 @@ impl Escrow {
         [self.links.names().filter(|it| home(it) == own).collect(), others]
     }
 
+    pub(super) fn homes(&self, name: &str) -> Option<Vec<String>> {
+        let address = |name: &str| self.links.find(name).map(|it| it.address).filter(|it| !it.is_empty());
+        crate::check_name(name, "a ledger's").ok()?;
+        let keepers = self.splits.of(name);
+        [name].into_iter().chain(keepers.iter().map(|it| &it.1[..])).map(address).collect()
+    }
+
     pub(super) fn split_ledger(&mut self, ledger: &str, split: &Split) -> Result<()> {
         ensure!(split.len() <= MOST_RANGES, "split a ledger at most {MOST_RANGES} times");
         ensure!(

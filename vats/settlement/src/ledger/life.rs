@@ -87,8 +87,13 @@ impl Books for Unheld<'_> {
         ledger.check_doubtful(share)?;
         if *may_wait {
             ledger.check_turn(share)?;
+            session.stalled.check(share)?;
         }
-        session.sums = ledger.set_aside(&share.moves, scope, session.sums, *is_firm)?;
+        let sums = ledger.set_aside(&share.moves, scope, session.sums, *is_firm);
+        if let (Err(objection), true) = (&sums, *may_wait) {
+            session.stalled.note(share, objection);
+        }
+        session.sums = sums?;
         Ok(())
     }
 

@@ -603,7 +603,19 @@ impl Ledger {
 
     /// For that vat. An offer under this ID must leave the account so much. At `i64::MAX` it is not taken at all.
     pub fn keep_back(&mut self, account: u64, id: String, amount: i64) -> Result<()> {
-        check_id(&id).map(|()| self.set_kept_back(account, &Id::of(&id), amount))
+        check_id(&id).map(|()| self.set_kept_back(account, &Id::of(&id), amount, None))
+    }
+
+    /// The same for several. If they are `in_order`, each is also turned back while the one before it has its ID unused.
+    pub fn keep_back_all(&mut self, account: u64, offers: Vec<(String, i64)>, in_order: bool) -> Result<()> {
+        ensure!(offers.len() <= 1000, "name at most 1000 offers in one call");
+        let mut before = None;
+        for (id, amount) in offers {
+            check_id(&id)?;
+            self.set_kept_back(account, &Id::of(&id), amount, before.take());
+            before = in_order.then_some(id);
+        }
+        Ok(())
     }
 
     /// For that vat, which has said all that is to be kept back. After a restore, offers wait until it says so again.

@@ -2,10 +2,15 @@
 //! money each time. So its hold never refunds another try.
 //!
 //! An offer may come long after it left its bank's queue. So the ledger keeps back what the bank wants for those ahead of it.
+//! Many leave together. Their payer's ledger takes each only after the one before, and their payee's lets none of a message
+//! use the room in its limit that an earlier one lacked.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Ledger, TryName, share::PackedShare};
+use super::{
+    Ledger, TryName,
+    share::{PackedShare, Unread},
+};
 use crate::{
     Cause, Decision,
     cause::Reason,
@@ -13,11 +18,39 @@ use crate::{
     wire::{MAX_LEGS, Move, Objection},
 };
 
+/// The payers elsewhere whose offers, in one message, have found too little room in the mandate's limit.
+#[derive(Default)]
+pub(super) struct Stalled(Vec<(Vec<u8>, u64)>);
+
+fn payer_elsewhere(share: &PackedShare) -> Option<(Vec<u8>, u64)> {
+    let (ledger, account) = Unread(share.shown_bytes()).shown()?.payer?;
+    share.debits().next().is_none().then(|| (ledger.to_vec(), account))
+}
+
+impl Stalled {
+    pub fn check(&self, share: &PackedShare) -> Result<(), Objection> {
+        if self.0.is_empty() || payer_elsewhere(share).is_none_or(|payer| !self.0.contains(&payer)) {
+            return Ok(());
+        }
+        let why = "an earlier payment from that account waits for the mandate's limit";
+        Err(Objection::Refused(Reason::new(Cause::Busy, why).at(share.moves[0].leg)))
+    }
+
+    #[cold]
+    pub fn note(&mut self, share: &PackedShare, objection: &Objection) {
+        let lacks_room = match objection {
+            Objection::Declined(reason) | Objection::Refused(reason) => reason.code == Cause::OverLimit,
+            other => matches!(other, Objection::Deferred),
+        };
+        self.0.extend(payer_elsewhere(share).filter(|_| lacks_room));
+    }
+}
+
 impl Ledger {
-    pub(super) fn set_kept_back(&mut self, account: u64, id: &Id, amount: i64) {
-        match amount {
-            1.. => self.tries.kept_back.insert(&(account, id.to_string()), &amount),
-            _ => _ = self.tries.kept_back.remove(&(account, id.to_string())),
+    pub(super) fn set_kept_back(&mut self, account: u64, id: &Id, amount: i64, after: Option<String>) {
+        match amount > 0 || after.is_some() {
+            true => self.tries.kept_back.insert(&(account, id.to_string()), &(amount, after)),
+            false => _ = self.tries.kept_back.remove(&(account, id.to_string())),
         }
     }
 
@@ -29,10 +62,12 @@ impl Ledger {
             if self.tries.offers_resumed_in.get(&0).is_some_and(|it| it != incarnation()) {
                 return refuse(Cause::LedgerUnavailable, "the ledger's bank has yet to get its queues back");
             }
-            if let Some(kept) = self.tries.kept_back.get(&(account, share.id.to_string()))
+            if let Some((kept, after)) = self.tries.kept_back.get(&(account, share.id.to_string()))
                 && let Some(mut funds) = self.accounts.get(&account)
                 && funds.check_controls(account, amount, &share.moves, &self.days.counted_at).is_ok()
-                && (kept == i64::MAX || funds.reserve(account, amount.saturating_sub(kept)).is_err())
+                && (kept == i64::MAX
+                    || after.is_some_and(|id| self.check_key(&Id::of(&id), account, None, false).is_ok())
+                    || funds.reserve(account, amount.saturating_sub(kept)).is_err())
             {
                 return refuse(
                     Cause::InsufficientFunds,

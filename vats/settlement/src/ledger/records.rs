@@ -142,9 +142,9 @@ pub(super) struct Tries {
     /// What each [offer](super::offers) holds, by account and try.
     #[map(name = "offers")]
     pub offers: Map<(u64, TryName), i64>,
-    /// What an offer must leave its payer, by account and ID.
+    /// What an offer must leave its payer, and the ID that must have come before it, by account and ID.
     #[map(name = "kept_back")]
-    pub kept_back: Map<(u64, String), i64>,
+    pub kept_back: Map<(u64, String), (i64, Option<String>)>,
     /// One row, if a bank has queues here: the history in which those are whole.
     #[map(name = "offers_resumed_in")]
     pub offers_resumed_in: Map<u8, u64>,

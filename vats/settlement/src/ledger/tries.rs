@@ -36,6 +36,7 @@ pub(super) struct Session {
     pub dated: Option<Dated>,
     /// If it is for a message from the escrow, how many that has. Only a message makes batches and runs.
     pub reserves: Option<usize>,
+    pub stalled: super::offers::Stalled,
 }
 
 impl Session {
@@ -57,7 +58,15 @@ impl Session {
 impl Ledger {
     pub(super) fn begin_session(&self, connection: Connection) -> Session {
         let sums = connection.mandate.as_ref().map(|(name, _)| self.mandates.sums(name)).unwrap_or_default();
-        Session { connection, terms: None, sums, lacks_an_account: false, dated: None, reserves: None }
+        Session {
+            connection,
+            terms: None,
+            sums,
+            lacks_an_account: false,
+            dated: None,
+            reserves: None,
+            stalled: Default::default(),
+        }
     }
 
     pub(super) fn end_session(&mut self, session: &Session) {
