@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::sync::Semaphore;
 use vatkeep_client::{
-    Error,
+    Code, Error,
     payments::{Bank, Order, Payee, Payment, PaymentOutcome},
 };
 
@@ -275,12 +275,13 @@ async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
             if goes_on() && takes_lists.get() {
                 let orders = Vec::from_iter(rows.iter().map(|it| &it.order));
                 let answer = bank.0.call::<Vec<bool>>(bank.1, "pay_rows", &(orders,)).await;
-                takes_lists.set(!answer.as_ref().is_err_and(|it| it.code == vatkeep_api::Code::NoSuchMethod));
+                takes_lists.set(!answer.as_ref().is_err_and(|it| it.code == Code::NoSuchMethod));
                 for (row, is_paid) in rows.iter_mut().zip(answer.unwrap_or_default()) {
                     row.is_paid_in_list = is_paid;
                 }
                 if rows.iter().any(|it| it.is_paid_in_list) {
-                    [&unfinished, &overall].map(Cell::take);
+                    unfinished.set(0);
+                    overall.set(0);
                 }
             }
             futures::future::join_all(rows.iter_mut().filter(|it| !it.is_paid_in_list).map(|it| pay(it)))

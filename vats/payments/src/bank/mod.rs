@@ -7,6 +7,7 @@ mod errand;
 mod history;
 mod hubs;
 mod intake;
+mod lapsing;
 mod limits;
 mod log;
 mod lots;
@@ -185,6 +186,9 @@ pub struct Bank {
     /// Each payroll's name with each name of a ledger that its [lists](rolls) have had.
     #[map(name = "listed_ledgers")]
     listed_ledgers: Map<(String, String), ()>,
+    /// What each note of a dated payroll or ID is about, by the time at which it [lapses](lapsing) and the note's ID.
+    #[map(name = "lapsing")]
+    lapsing: Map<(Time, u64), lapsing::Subject>,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -220,6 +224,8 @@ pub(crate) enum Note {
     Load(u64, Vec<aliases::Row>),
     /// A request, and the split-off account that it is for.
     PassedOn(String, u64),
+    /// As `Void`, of a dated ID whose refund the ledger has.
+    Cancelled(OrderKey),
     /// The hub that it sends through, and all that it answers.
     JoinScheme(String, Vec<String>),
 }
@@ -246,7 +252,7 @@ impl Companion for Bank {
             }
             Note::Load(load, rows) => self.take_load(load, &rows),
             Note::PassedOn(id, account) => self.passed_on.insert(&id, &account),
-            Note::Void(key) => {
+            Note::Void(key) | Note::Cancelled(key) => {
                 self.voided.insert(&key, &());
                 self.nudge(key.0);
             }
@@ -375,6 +381,7 @@ impl Vat for Bank {
             waits: Map::new(),
             row_escrows: Map::new(),
             left: Map::new(),
+            lapsing: Map::new(),
             listed_ledgers: Map::new(),
             noted: Map::new(),
             wants: Map::new(),
@@ -564,7 +571,7 @@ impl Bank {
     pub async fn cancel(this: Ref<Self>, account: u64, id: String) -> Result<Payment> {
         let payment = orders::conclude(this, &(account, id), Mode::Void).await?;
         if payment.outcome == Outcome::Refunded {
-            companion::note(this, &Note::Void(payment.key())).await?;
+            companion::note(this, &lapsing::note_of_void(this, payment.key()).await).await?;
         }
         orders::with_known_terms(payment).await
     }
@@ -656,9 +663,12 @@ impl Bank {
     }
 
     /// Deletes lines, notices, and the payments and requests that ended before a time. Repeat it until it returns true.
-    pub fn prune(&mut self, before: Time) -> Result<bool> {
+    pub async fn prune(this: Ref<Self>, before: Time) -> Result<bool> {
         ensure!(before <= now(), "that time has yet to come");
-        Ok(self.index_rows() && self.prune_slice(before))
+        match this.update(|bank| bank.index_rows() && bank.prune_slice(before)) {
+            true => lapsing::prune(this, before).await,
+            false => Ok(false),
+        }
     }
 
     pub fn reader(&self, this: Ref<Self>) -> Ref<BankReader> {

@@ -12,7 +12,7 @@ use crate::{SLICE_ROWS, messages::Outcome};
 #[derive(Default)]
 pub(super) struct Noted {
     ids: Vec<u64>,
-    deadline: Time,
+    pub deadline: Time,
 }
 
 /// Those IDs once it is pruned, and its key unless it was paid.
@@ -20,6 +20,7 @@ pub(super) type Spent = (Vec<u64>, Option<OrderKey>);
 
 impl Bank {
     pub(super) fn file_note(&mut self, note: &Note, id: u64) {
+        self.file_if_dated(note, id);
         if let Note::State(_, State::Order { key, outcome, deadline: Some(deadline), .. }) = note
             && let Some(mut noted) =
                 self.noted.get(key).or((*outcome == Outcome::Queued).then(Noted::default))

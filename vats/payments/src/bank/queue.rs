@@ -8,7 +8,7 @@ use crate::{Page, messages::Outcome};
 
 const FURTHEST_DEADLINE: Duration = Duration::from_secs(366 * 24 * 3600);
 /// The start of 2020. A smaller number is a span, or in seconds.
-const EARLIEST_DEADLINE: Time = Time(1_577_836_800_000);
+pub(super) const EARLIEST_TIME: Time = Time(1_577_836_800_000);
 
 /// An account, a rank that falls as the priority rises, and a serial number.
 pub(super) type Turn = (u64, u64, u64);
@@ -18,7 +18,7 @@ pub(super) type Due = (u64, Time, u64);
 
 pub(super) fn check_deadline(deadline: Time) -> Result<()> {
     ensure!(
-        (EARLIEST_DEADLINE..=now() + FURTHEST_DEADLINE).contains(&deadline),
+        (EARLIEST_TIME..=now() + FURTHEST_DEADLINE).contains(&deadline),
         "give a time within a year from now, in milliseconds since 1970"
     );
     Ok(())

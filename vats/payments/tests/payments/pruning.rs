@@ -114,3 +114,49 @@ fn a_pruned_log_gives_back_what_is_open_and_pays_nothing_twice() {
         assert_eq!(open.outcome, Outcome::Committed, "{loss}");
     }
 }
+
+impl Scheme<'_> {
+    /// A payroll with a row of each kind, and a cancelled payment. Returns its first row spelt otherwise, and that payment.
+    fn pay_wages(&self, name: &str) -> [Order; 2] {
+        let bank = self.banks[0];
+        let row = |nth: u64, to, account, amount| Order {
+            may_wait: true,
+            ..order_to(&format!("{name}/{nth:016x}"), to, account, amount)
+        };
+        let rows =
+            [row(0, "south", 1, 1), row(1, "west", 1, 1), row(2, "west", 9, 1), row(3, "south", 2, 5000)];
+        assert_eq!(bank.pay_rows(rows.to_vec()).wait().unwrap(), [true, true, false, false]);
+        assert_eq!(fate(bank.pay_row(row(4, "south", 3, 1), None).wait()), "committed");
+        let queue = Some(Queueing { deadline: self.world.now() + HOUR / 6, priority: 0 });
+        let cancelled = Order { queue, ..order_to(&dated(self.world, 99), "south", 1, 5000) };
+        bank.pay(&cancelled).wait().unwrap();
+        assert_eq!(fate(bank.cancel(1, &cancelled.id).wait()), "refunded cancelled");
+        [row(5, "south", 1, 1), Order { queue: None, amount: 1, ..cancelled }]
+    }
+}
+
+#[test]
+fn dated_payrolls_and_cancelled_ids_leave_no_row_and_are_never_paid_again() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.keep_for_an_hour();
+    let [undated, _] = scheme.pay_wages("march");
+    let rows_after = |rounds| {
+        let repeats = Vec::from_iter(
+            (0..rounds).flat_map(|_| (scheme.pay_wages(&dated(&world, 98)), scheme.rows_after(1)).0),
+        );
+        (scheme.rows_after(0), repeats)
+    };
+    let ((before, repeats), (after, _)) = (rows_after(10), rows_after(6));
+    assert!(after[0] <= before[0] && after[4] <= before[4] + 6, "{before:?} became {after:?}");
+
+    let (balances, backups) = (scheme.balances(), scheme.back_up(NORTH));
+    scheme.restore(&backups);
+    for [row, cancelled] in repeats.as_chunks().0 {
+        assert_eq!(scheme.banks[0].pay_rows(vec![row.clone()]).wait().unwrap(), [false]);
+        assert_eq!(fate(scheme.banks[0].pay_row(row, None).wait()), "error: too_old");
+        assert_eq!(fate(scheme.banks[0].pay(cancelled).wait()), "error: too_old");
+    }
+    assert_eq!(scheme.banks[0].pay_row(undated, None).wait().unwrap().id, "march/0000000000000000");
+    assert_eq!(scheme.balances(), balances);
+}

@@ -592,6 +592,11 @@ impl Ledger {
         Ok(state)
     }
 
+    /// For that vat. An unused ID that is dated up to this time can no longer be paid, unless it is awaited.
+    pub fn too_old_through(&self) -> Time {
+        self.retention.floor
+    }
+
     /// For that vat, which has no such order any more.
     pub fn end_await(&mut self, account: u64, id: String) -> Result<()> {
         let key = (account, check_id(&id).map(|()| Id::of(&id).to_string())?);
