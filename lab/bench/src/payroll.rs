@@ -37,9 +37,15 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     std::fs::write(&path, file)?;
     let program = args.command.clone().unwrap_or(std::env::current_exe()?.with_file_name("vatkeep"));
     let leader = rig.network.ready(PAYERS_KERNEL).await?;
+    let url = Command::new(&program)
+        .arg("--dir")
+        .arg(rig.network.dir(leader))
+        .args(["vat", "url", "bank"])
+        .output();
+    let url = String::from_utf8(url.with_context(|| program.display().to_string())?.stdout)?;
     let send = |paid_now: u64| {
         let mut command = Command::new(&program);
-        command.arg("--dir").arg(rig.network.dir(leader)).args(["--json", "payroll", "bank"]).arg(&path);
+        command.args(["--json", "payroll", url.trim()]).arg(&path);
         command.args(["--account", "0", "--id", "wages-march", "--yes"]);
         let output =
             tokio::task::block_in_place(|| command.output()).context(program.display().to_string())?;

@@ -91,7 +91,7 @@ impl Bank {
         for payer in self.payers_of(name) {
             let [first, end] = ['/', '0'].map(|it| (payer, format!("{name}{it}")));
             if self.paid_rows.remove_range(&first, &end, MOST_REMOVED)
-                + self.row_escrows.remove_range(&first, &end, MOST_REMOVED)
+                + self.packed_rows.remove_range(&first, &end, MOST_REMOVED)
                 > 0
             {
                 return false;

@@ -214,6 +214,10 @@ impl Lots {
         self.sendings.remove(&lot.number_of(nth))
     }
 
+    pub fn has(&self, key: &OrderKey) -> bool {
+        self.place_of(key).is_some()
+    }
+
     fn place_of(&self, (account, id): &OrderKey) -> Option<(u64, usize)> {
         let number = self.index.get(&(id.clone(), *account))?;
         Some((number / MOST_LISTED as u64, (number % MOST_LISTED as u64) as usize))
@@ -288,6 +292,8 @@ impl Bank {
             self.orders.insert(&key, &slip.kept(progress));
             self.note_sending(&key, lot.terms.hub.to_owned(), sending.0);
             self.lots.sendings.insert(&lot.number_of(nth), &sending);
+            // The directory may lack its [roll](super::rolls), and whoever sends it now must wait for a note.
+            super::payrolls::payroll_of(slip.id).inspect(|_| self.record(&super::log::of_order(&key)));
         }
     }
 }

@@ -26,7 +26,7 @@ pub(super) const MOVED: &str = "the hub does not know that name, or has given it
 pub(super) async fn vouch_for(bank: Ref<Bank>, row: Payment) -> Result<Payment> {
     if row.outcome == Outcome::Committed {
         catch_up(bank).await?;
-        if !bank.read(|bank| bank.paid_rows.contains(&row.key())) {
+        if !bank.read(|bank| bank.paid_by_line(&row.key()).is_some()) {
             return Err(under_way(&row.id));
         }
         check_paid(bank, &[&row]).await?.remove(0)?;

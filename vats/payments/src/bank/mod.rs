@@ -177,15 +177,15 @@ pub struct Bank {
     /// The IDs of the queued orders whose offers the ledger [may take](turns).
     #[map(name = "left")]
     left: Map<Turn, String>,
-    /// It is kept for ever. The escrow that paid each payroll's row, from version 0.8 on.
-    #[map(name = "row_escrows")]
-    row_escrows: Map<OrderKey, String>,
+    /// In place of `paid_rows`, from version 0.8 on. Each is a packed [`payrolls::PaidRow`].
+    #[map(name = "packed_rows")]
+    packed_rows: Map<OrderKey, Bytes>,
     /// Those of its scheme that it does not send through.
     #[map(name = "other_hubs")]
     other_hubs: Map<String, ()>,
-    /// Each payroll's name with each name of a ledger that its [lists](rolls) have had.
+    /// Each payroll's name with each name of a ledger that its [rolls] have had, and the address that this first meant.
     #[map(name = "listed_ledgers")]
-    listed_ledgers: Map<(String, String), ()>,
+    listed_ledgers: Map<(String, String), Option<String>>,
     /// What each note of a dated payroll or ID is about, by the time at which it [lapses](lapsing) and the note's ID.
     #[map(name = "lapsing")]
     lapsing: Map<(Time, u64), lapsing::Subject>,
@@ -275,13 +275,12 @@ impl Companion for Bank {
                 .zip(entries)
                 .for_each(|((line, escrow), entry)| history.add(line, *escrow, entry.legs))
         });
+        self.see_rows_paid(lines.iter().map(|(line, escrow)| (line, escrow.map(String::as_str))));
         for (line, escrow) in &lines {
             self.see_request_paid(line);
             self.nudge(line.account);
             if line.amount < 0 {
                 self.see_order_paid(line);
-                self.see_row_paid(line);
-                escrow.inspect(|escrow| self.locate_payee(line, escrow));
             } else if let Some(payer) = line.payer.as_ref().filter(|_| escrow.is_some()) {
                 // The escrow may be gone by the time of a return.
                 _ = self.locate(&payer.ledger, *escrow, line.number);
@@ -379,7 +378,7 @@ impl Vat for Bank {
             offers: Map::new(),
             passed_on: Map::new(),
             waits: Map::new(),
-            row_escrows: Map::new(),
+            packed_rows: Map::new(),
             left: Map::new(),
             lapsing: Map::new(),
             listed_ledgers: Map::new(),
@@ -519,7 +518,13 @@ impl Bank {
 
     /// Pays those of one account's rows of one payroll that are plainly new, and says which. Give any other to `pay_row`.
     pub async fn pay_rows(this: Ref<Self>, orders: Vec<Order>) -> Result<Vec<bool>> {
-        rolls::pay(this, &orders).await
+        let Some(roll) = rolls::begin(this, &orders).await? else { return Ok(vec![false; orders.len()]) };
+        tail!(Self::paying_rows(this, roll, orders.len()))
+    }
+
+    async fn paying_rows(this: Ref<Self>, roll: rolls::Roll, count: usize) -> Result<Vec<bool>> {
+        let paid = rolls::pay(this, &roll).await;
+        Ok((0..count).map(|place| paid.contains(&(place as u8))).collect())
     }
 
     /// The accounts that have sent rows of a payroll.

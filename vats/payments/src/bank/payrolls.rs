@@ -4,7 +4,7 @@
 //! a restore. That is kept for ever, as the ledger keeps those IDs. A row that has no line yet is a note, and leaves only
 //! once the directory has that.
 
-use std::cell::Cell;
+use std::{cell::Cell, collections::BTreeSet};
 
 use vatkeep_sdk::{granted, prelude::*};
 
@@ -25,7 +25,9 @@ use crate::{
     for_now,
     hub::{self, Switch, SwitchCalls},
     messages::{Outcome, REFUNDED_BEFORE, Side, Unended},
-    ms_since, refusal,
+    ms_since,
+    parts::{pack, unpack},
+    refusal,
 };
 
 const MOST_AT_ONCE: usize = 1000;
@@ -68,24 +70,64 @@ pub(super) fn is_row(order: &Order) -> bool {
     order.may_wait && order.queue.is_none() && payroll_of(&order.id).is_some_and(is_its)
 }
 
+/// Its payee, amount and reference, and a digest of the escrow that paid it, if its line said.
+pub(super) type PaidRow<'a> = (&'a str, u64, i64, Option<&'a str>, Option<u32>);
+
+fn mark_of(escrow: &str) -> u32 {
+    crate::digest(escrow) as u32
+}
+
 impl Bank {
-    pub(super) fn see_row_paid(&mut self, line: &Line) {
-        if let (Some(id), Some(payee), ..0) = (&line.id, &line.payee, line.amount)
-            && let key = (line.account, id.clone())
-            && let Ok(payment) =
-                Payment::new(key.clone(), payee.clone(), line.amount.saturating_neg(), line.reference.clone())
-            && let Some(claim) = claim_of(&payment)
-        {
-            self.keep_claim(claim, &key);
-            self.paid_rows.insert(&key, &Payment { outcome: Outcome::Committed, ..payment });
+    /// For lines, each with its escrow. A spare hub may give a payee's ledger's name to another, so that is located now.
+    pub(super) fn see_rows_paid<'a>(&mut self, lines: impl Iterator<Item = (&'a Line, Option<&'a str>)>) {
+        let rows = Vec::from_iter(lines.filter_map(|(line, escrow)| {
+            let (id, payee) = line.id.as_ref().zip(line.payee.as_ref()).filter(|_| line.amount < 0)?;
+            let claim = (payroll_of(id)?.to_owned(), payee.account, payee.ledger.clone());
+            Some((claim, (line.account, id.clone()), line, escrow))
+        }));
+        let (holders, mut seen) = (self.claims.get_many(rows.iter().map(|it| &it.0)), BTreeSet::new());
+        for ((claim @ (name, account, ledger), key, line, escrow), holder) in rows.iter().zip(holders) {
+            if holder.as_ref() != Some(key) {
+                self.claims.insert(claim, key);
+            }
+            let row: PaidRow<'_> = (
+                ledger,
+                *account,
+                line.amount.saturating_neg(),
+                line.reference.as_deref(),
+                escrow.map(mark_of),
+            );
+            self.packed_rows.insert(key, &pack(&row));
+            if seen.insert((name, key.0, ledger, escrow)) {
+                self.payroll_payers.insert(&(name.clone(), key.0), &());
+                if let Some(escrow) = escrow.map(str::to_owned) {
+                    let address = self.locate(ledger, Some(&escrow), line.number);
+                    self.payroll_ledgers.insert(&(name.clone(), ledger.clone(), escrow), &address);
+                }
+            }
         }
+    }
+
+    pub(super) fn paid_rows_of(&self, keys: &[OrderKey]) -> Vec<Option<Payment>> {
+        let unpacked = |key: &OrderKey, packed: Bytes| {
+            let (ledger, account, amount, reference, _): PaidRow<'_> = unpack(&packed);
+            let row =
+                Payment::new(key.clone(), Side { ledger: ledger.to_owned(), account }, amount, None).ok()?;
+            Some(Payment { outcome: Outcome::Committed, reference: reference.map(str::to_owned), ..row })
+        };
+        let all = keys.iter().zip(self.packed_rows.get_many(keys)).zip(self.paid_rows.get_many(keys));
+        all.map(|((key, packed), earlier)| packed.and_then(|it| unpacked(key, it)).or(earlier)).collect()
+    }
+
+    pub(super) fn paid_by_line(&self, key: &OrderKey) -> Option<Payment> {
+        self.paid_rows_of(std::slice::from_ref(key)).remove(0)
     }
 
     /// Looks through a slice of the lines that version 0.6 read. Returns whether it has seen them all.
     pub(super) fn index_rows(&mut self) -> bool {
         if !self.has_indexed {
             let lines = self.history.read(|history| history.slice_after(self.indexed));
-            lines.iter().for_each(|line| self.see_row_paid(line));
+            self.see_rows_paid(lines.iter().map(|line| (line, None)));
             (self.indexed, self.has_indexed) = lines.last().map_or((0, true), |line| (line.number, false));
         }
         self.has_indexed
@@ -104,26 +146,16 @@ impl Bank {
         names.filter(|it| *it != ledger).collect()
     }
 
-    /// A spare hub may give the name to another ledger.
-    pub(super) fn locate_payee(&mut self, line: &Line, escrow: &String) {
-        if let (Some(id), Some(payee)) = (&line.id, &line.payee)
-            && let Some(name) = payroll_of(id)
-        {
-            self.row_escrows.insert(&(line.account, id.clone()), escrow);
-            let address = self.locate(&payee.ledger, Some(escrow), line.number);
-            self.payroll_ledgers.insert(&(name.to_owned(), payee.ledger.clone(), escrow.clone()), &address);
-        }
-    }
-
     /// Each address that the ledger of a paid row may have.
     pub(super) fn locate_paid(&mut self, row: &Payment) -> Vec<Promise<String>> {
         let (name, ledger) = (payroll_of(&row.id).unwrap_or_default().to_owned(), &row.payee.ledger);
-        if let Some(escrow) = self.row_escrows.get(&row.key()) {
-            return vec![self.locate(ledger, Some(&escrow), 0)];
-        }
-        let lines = self.history.read(|history| history.lines_of(&row.id, row.account, Kind::Debits));
         let known = self.payroll_ledgers.iter_from(&(name.clone(), ledger.clone(), String::new()));
         let known = Vec::from_iter(known.take_while(|(it, _)| it.0 == name && it.1 == *ledger));
+        if let Some(mark) = self.packed_rows.get(&row.key()).and_then(|it| unpack::<PaidRow<'_>>(&it).4) {
+            let escrows = known.into_iter().map(|((.., escrow), _)| escrow).filter(|it| mark_of(it) == mark);
+            return escrows.map(|escrow| self.locate(ledger, Some(&escrow), 0)).collect();
+        }
+        let lines = self.history.read(|history| history.lines_of(&row.id, row.account, Kind::Debits));
         // Version 0.6 did not keep a line's escrow, but the ledger may have it still.
         let is_unplaced = |line: &Line| known.is_empty() || self.history.read(|it| it.is_from_0_6(line));
         if let Some(line) = lines.iter().find(|it| is_unplaced(it)) {
@@ -149,13 +181,12 @@ impl Bank {
 
     /// Another row that was last sent to this one's payee.
     fn rival_of(&self, row: &Payment) -> Option<OrderKey> {
-        let has_payee = |key: &OrderKey| self.orders.get(key).is_none_or(|it| it.payment.payee == row.payee);
+        let has_payee = |key: &OrderKey| self.stored(key).is_none_or(|it| it.payment.payee == row.payee);
         self.claims.get(&claim_of(row)?).filter(|key| *key != row.key() && has_payee(key))
     }
 
     fn paid_row(&self, key: &OrderKey) -> Option<Payment> {
-        self.paid_rows
-            .get(key)
+        self.paid_by_line(key)
             .or_else(|| self.known_outcome(key).filter(|it| it.outcome == Outcome::Committed))
     }
 
@@ -203,12 +234,8 @@ impl Bank {
         ensure!(self.hub.is_some(), "{NO_HUB}");
         let key = row.payment.key();
         let is_new = own.is_none();
-        let row = &Kept { serial: 0, ..row.clone() };
         if is_new {
             self.presume_sent(row);
-        } else if own.is_some_and(|it| it.payment.outcome == Outcome::Pending && it.serial != 0) {
-            // It may now go to a hub that has another ledger of that name.
-            self.orders.insert(&key, row);
         }
         if is_new || self.claims.get(&claim).as_ref() != Some(&key) {
             self.keep_claim(claim, &key);
@@ -229,8 +256,8 @@ impl Bank {
     /// Takes in a row that a lost history may have sent.
     pub(super) fn recover_row(&mut self, row: &Kept) {
         let key = &row.payment.key();
-        let is_known = self.paid_rows.contains(key)
-            || self.orders.get(key).is_some_and(|it| it.payment.is_open() || it.payment.outcome.is_final());
+        let is_known = self.paid_by_line(key).is_some()
+            || self.stored(key).is_some_and(|it| it.payment.is_open() || it.payment.outcome.is_final());
         if let Some(claim) = claim_of(&row.payment).filter(|_| !is_known) {
             self.keep_claim(claim, key);
             self.unrecorded.remove(&log::of_order(key));
@@ -251,7 +278,7 @@ pub(super) async fn paid(bank: Ref<Bank>, account: u64, ids: &[String]) -> Resul
     ids.iter().try_for_each(|id| check_text("an ID", id, MAX_ID_BYTES))?;
     know_all_rows(bank).await?;
     let rows =
-        bank.read(|bank| Vec::from_iter(ids.iter().map(|id| bank.paid_rows.get(&(account, id.clone())))));
+        bank.read(|bank| bank.paid_rows_of(&Vec::from_iter(ids.iter().map(|id| (account, id.clone())))));
     let mut checks = check_paid(bank, &Vec::from_iter(rows.iter().flatten())).await?.into_iter();
     let mut stands = |_: &Payment| checks.next().is_some_and(|check| check.is_ok());
     Ok(rows.into_iter().map(|row| row.filter(&mut stands)).collect())
@@ -467,6 +494,7 @@ async fn pay(
             return Err(may_be_paying(&holder.payment.key()));
         }
         let subject = log::of_order(&holder.payment.key());
+        bank.update(|bank| bank.spill(&holder.payment.key()));
         if bank.read(|bank| bank.is_recorded(&subject)) {
             break holder;
         }

@@ -1,30 +1,32 @@
-//! A list of a payroll's rows shares one look-up, one note and one message to the hub.
+//! A *roll* is a list of a payroll's rows. They share one look-up, one note, one [lot](super::lots) and one message to the hub.
 //!
-//! It takes only rows that are plainly new, and stores just what [`pay_row`](super::payrolls) would. So that can take over any
-//! row at any step, and has all the rules for the rest.
+//! It takes only rows that are plainly new, and only pays them. Any other is spilled, and then has just the rows that
+//! [`pay_row`](super::payrolls) would have stored. So that can take over any row at any step, and has all the rules for the rest.
 //!
-//! Two banks' accounts often have one number. Such rows are plainly apart if each went to a ledger whose name still means the
-//! same, and the two keep none of each other's accounts. So a listed row's `serial` is the *stamp* of its ledger's address.
+//! Two banks' accounts often have one number. Such rows are plainly apart if both are in lots, their ledgers' names have meant
+//! the same for every roll of the payroll, and those ledgers keep none of each other's accounts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vatkeep_sdk::{granted, prelude::*};
+use vatkeep_sdk::{declare_items, granted, prelude::*};
 
 use super::{
-    Bank, Kept, Note, Order, Payee, Payment, RELAYED, THE_HUB, aliases,
-    log::{self, State},
-    orders::SETTLING,
-    payrolls::{know_all_rows, payroll_of},
+    Bank, Kept, Note, Order, Payee, Payment, RELAYED, aliases,
+    clerk::{self, Forwarding, take_ends},
+    hubs::{await_hub, relayed},
+    log::State,
+    lots::{Lot, Progress, Slip, Stage, Terms},
+    orders::{SETTLING, check_terms},
+    payrolls::{Claim, know_all_rows, payroll_of},
     requests, returns,
     survey::surveyed_hub,
-    waits,
+    waits::if_slow,
 };
 use crate::{
-    MAX_ID_BYTES, PATIENCE, answer,
+    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE,
     companion::write,
-    digest,
     hub::{self, Switch, SwitchCalls},
-    messages::{Mode, Outcome, Resolved, Side, Status},
+    messages::{End, Mode, Outcome, Resolved, Side, Status, Transfer},
     ms_since,
     parts::{MOST_LISTED, Parts, pack},
 };
@@ -43,10 +45,10 @@ pub(crate) struct Row {
 }
 
 impl Row {
-    fn of(Kept { payment, alias, .. }: &Kept, payroll: &str) -> Self {
-        let Payment { id, payee, amount, reference, name, .. } = payment.clone();
-        let (tail, texts) = (id[payroll.len()..].to_owned(), [reference, name, alias.clone()]);
-        Self { tail, payee: (payee.ledger, payee.account), amount, texts }
+    fn of(slip: &Slip<'_>, payee: u64, payroll: &str) -> Self {
+        let texts = [slip.reference, slip.name, slip.alias].map(|it| it.map(str::to_owned));
+        let (tail, payee) = (slip.id[payroll.len()..].to_owned(), (slip.ledger.to_owned(), payee));
+        Self { tail, payee, amount: slip.amount, texts }
     }
 
     pub(super) fn pending(self, payroll: &str, account: u64) -> Option<Kept> {
@@ -57,20 +59,27 @@ impl Row {
     }
 }
 
-/// What the hub has said of each name: its address, and those of the ledgers that keep its accounts.
-struct Homes(BTreeMap<String, Vec<String>>);
+/// What a hub has said for a list: each name's address and those of the ledgers that keep its accounts, and each row's payee.
+struct Found {
+    hub: String,
+    homes: BTreeMap<String, Vec<String>>,
+    payees: Vec<Option<u64>>,
+}
 
-impl Homes {
-    fn stamp(&self, name: &str) -> Option<u64> {
-        self.0.get(name)?.first().map(|address| digest(address) | 1)
-    }
+/// Its lot, and the answer to its note.
+#[record]
+pub(super) struct Roll {
+    lot: u64,
+    receipt: Promise<()>,
+}
 
-    fn are_apart(&self, name: &str, other: &Kept) -> bool {
-        let others = &other.payment.payee.ledger;
-        !other.payment.is_open()
-            && self.stamp(others) == Some(other.serial)
-            && self.0[name].iter().all(|it| !self.0[others].contains(it))
-    }
+/// The answer to a roll's message, and the place in its lot of each row that this has yet to end.
+#[record]
+#[derive(Clone)]
+struct Flight {
+    parts: Parts,
+    open: Vec<(u8, u8)>,
+    since: Moment,
 }
 
 /// Stands for all the rows of the lists that have yet to be stored.
@@ -86,98 +95,221 @@ fn ledger_of(order: &Order) -> Option<&str> {
     Some(name).filter(|it| it.len() <= MAX_LEDGER_BYTES)
 }
 
-fn draft(order: &Order, payee: Side, homes: &Homes) -> Option<Kept> {
-    let serial = homes.stamp(&payee.ledger)?;
-    let payment = Payment::new(order.key(), payee, order.amount, order.reference.clone()).ok()?;
-    let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
-    Some(Kept { alias, serial, ..Payment { name: order.name.clone(), ..payment }.into() })
-}
-
-fn chosen<T>(all: impl IntoIterator<Item = T>, choices: &[bool]) -> Vec<T> {
-    all.into_iter().zip(choices).filter_map(|(it, is_chosen)| is_chosen.then_some(it)).collect()
+fn slip_of(seat: u8, order: &Order) -> Option<Slip<'_>> {
+    let Order { id, account, to, amount, reference, name, .. } = order;
+    let alias = if let Payee::Alias(alias) = to { Some(alias.as_str()) } else { None };
+    let (account, amount, reference, name) = (*account, *amount, reference.as_deref(), name.as_deref());
+    check_terms(amount, reference).ok().filter(|()| name.map_or(0, str::len) <= MAX_TEXT_BYTES)?;
+    Some(Slip {
+        seat,
+        id,
+        account,
+        alias,
+        ledger: ledger_of(order)?,
+        amount,
+        reference,
+        name,
+        may_wait: true,
+    })
 }
 
 impl Bank {
-    fn ledgers_listed(&self, payroll: &str) -> Vec<String> {
+    fn ledgers_listed(&self, payroll: &str) -> Vec<(String, Option<String>)> {
         let all = self.listed_ledgers.iter_from(&(payroll.to_owned(), String::new())).take(MOST_LEDGERS);
-        all.map_while(|((its, ledger), ())| (its == payroll).then_some(ledger)).collect()
+        all.map_while(|((its, ledger), address)| (its == payroll).then_some((ledger, address))).collect()
     }
 
-    /// Whether neither its ID nor its payee is known, but from a sending of the same row that did nothing.
-    fn is_plainly_new(&self, payroll: &str, row: &Payment, homes: &Homes) -> bool {
-        let (key, Side { ledger, account }) = (row.key(), &row.payee);
-        let claims = self.claims.iter_from(&(payroll.to_owned(), *account, String::new()));
-        let is_harmless = |((.., name), holder): (super::payrolls::Claim, _)| match name == *ledger {
-            true => holder == key,
-            false => self
-                .orders
-                .get(&holder)
-                .is_some_and(|it| it.payment.payee.ledger == name && homes.are_apart(ledger, &it)),
-        };
-        !self.orders.contains(&key)
-            && !self.paid_rows.contains(&key)
-            && claims.take_while(|(it, _)| it.0 == payroll && it.1 == *account).all(is_harmless)
+    /// The homes of those names that mean what they did for the payroll's earlier rolls.
+    fn steady_homes<'a>(&mut self, payroll: &str, found: &'a Found) -> BTreeMap<&'a str, &'a [String]> {
+        let mut steady = BTreeMap::new();
+        for (name, earlier) in self.ledgers_listed(payroll) {
+            let Some((name, homes)) = found.homes.get_key_value(&name).filter(|it| !it.1.is_empty()) else {
+                continue;
+            };
+            if earlier.is_none() {
+                self.listed_ledgers.insert(&(payroll.to_owned(), name.clone()), &Some(homes[0].clone()));
+            }
+            steady
+                .extend(earlier.is_none_or(|it| it == homes[0]).then_some((name.as_str(), homes.as_slice())));
+        }
+        steady
     }
 
-    /// Says which it has claimed, and gives the answer to their note.
-    fn claim_all(
+    /// Takes the row's payee if that is plainly free: unknown to the payroll, but from a sending of this row that did nothing.
+    fn take_payee(
         &mut self,
         payroll: &str,
-        rows: &[(usize, Kept)],
-        homes: &Homes,
-    ) -> Option<(Vec<bool>, Promise<()>)> {
-        let account = rows.first()?.1.payment.account;
-        if self.payers_of(payroll).iter().any(|it| *it != account) {
+        row: &Slip<'_>,
+        payee: u64,
+        homes: &BTreeMap<&str, &[String]>,
+    ) -> bool {
+        let (key, own) = (row.key(), homes[row.ledger]);
+        let is_apart =
+            |name: &str| homes.get(name).is_some_and(|others| own.iter().all(|it| !others.contains(it)));
+        let is_harmless = |((.., name), holder): (Claim, _)| match name == row.ledger {
+            true => holder == key,
+            false => is_apart(&name) && self.lots.has(&holder),
+        };
+        let claims = self.claims.iter_from(&(payroll.to_owned(), payee, String::new()));
+        let is_free = claims.take_while(|(it, _)| it.0 == payroll && it.1 == payee).all(is_harmless);
+        is_free
+            .then(|| self.claims.insert(&(payroll.to_owned(), payee, row.ledger.to_owned()), &key))
+            .is_some()
+    }
+
+    fn begin_roll(&mut self, payroll: &str, orders: &[Order], found: &Found) -> Option<Roll> {
+        let account = orders[0].account;
+        if self.hub.as_ref() != Some(&found.hub) || self.payers_of(payroll).iter().any(|it| *it != account) {
             return None;
         }
-        vatkeep_sdk::declare_items(rows.len());
-        let claim = |(_, row @ Kept { payment, .. }): &(usize, Kept)| {
-            let is_new = self.is_plainly_new(payroll, payment, homes);
-            if is_new {
-                let claim = (payroll.to_owned(), payment.payee.account, payment.payee.ledger.clone());
-                self.claims.insert(&claim, &payment.key());
-                self.presume_sent(row);
+        declare_items(orders.len());
+        let (keys, homes) =
+            (Vec::from_iter(orders.iter().map(Order::key)), self.steady_homes(payroll, found));
+        let are_new = self.are_new(&keys).into_iter().zip(self.paid_rows_of(&keys));
+        let rows = (0..).zip(orders).zip(&found.payees).zip(are_new).filter_map(
+            |(((seat, order), payee), (is_new, paid))| {
+                let slip = slip_of(seat, order)
+                    .filter(|it| is_new && paid.is_none() && homes.contains_key(it.ledger))?;
+                Some((slip, Progress { payee: (*payee)?, ..Progress::default() }))
+            },
+        );
+        let (slips, progress) = rows.unzip();
+        let terms =
+            Terms { hub: &found.hub, history: incarnation(), until: (Moment::now() + RELAYED).0, slips };
+        let (mut lot, mut noted) = (Lot { number: self.next_serial(), terms, progress }, Vec::new());
+        self.lots.claim(&mut lot);
+        for nth in 0..lot.progress.len() {
+            let (slip, progress) = (&lot.terms.slips[nth], &mut lot.progress[nth]);
+            if progress.is_open() && self.take_payee(payroll, slip, progress.payee, &homes) {
+                // It is in doubt from now on, so its payee is not free.
+                progress.stage = Stage::Sent;
+                noted.push(Row::of(slip, progress.payee, payroll));
+            } else if progress.is_open() {
+                self.lots.forget(&mut lot, nth);
             }
-            is_new
-        };
-        let claimed = Vec::from_iter(rows.iter().map(claim));
-        let rows = chosen(rows, &claimed);
-        let noted = Vec::from_iter(rows.iter().map(|(_, row)| Row::of(row, payroll)));
+        }
+        self.lots.keep(&lot);
         let state = (!noted.is_empty()).then(|| State::Rows(payroll.to_owned(), account, noted))?;
         self.payroll_payers.insert(&(payroll.to_owned(), account), &());
-        let receipt = write(self.place.party, random(), &Note::State(self.author(), state));
-        self.unrecorded
-            .set_many(rows.iter().map(|(_, it)| (log::of_order(&it.payment.key()), Some(receipt))));
-        Some((claimed, receipt))
+        Some(Roll {
+            lot: lot.number,
+            receipt: write(self.place.party, random(), &Note::State(self.author(), state)),
+        })
     }
 
-    /// Whether no other call has taken the row over, or freed its payee, since this note of it.
-    fn take_recorded(&mut self, row: &Kept, receipt: Promise<()>) -> bool {
-        let (key, subject) = (&row.payment.key(), &log::of_order(&row.payment.key()));
-        self.unrecorded.get(subject) == Some(receipt)
-            && self.unrecorded.remove(subject).is_some()
-            && self.order(key).is_some_and(|it| it.serial == row.serial && it.payment == row.payment)
-    }
-
-    /// Returns whether the hub has paid it.
-    fn end_row(&mut self, row: &Kept, answer: Promise<Status>, history: u64) -> bool {
-        if let Some(Ok(status)) = answer.settled() {
-            return status.outcome == self.end_order(row, status.clone()).outcome
-                && status.outcome == Outcome::Committed;
+    /// Sends the rows that no other call has taken over, if the directory has them.
+    fn send_roll(&mut self, roll: &Roll) -> Option<Flight> {
+        let terms = self.lots.terms(roll.lot);
+        let mut lot = self.lots.open(roll.lot, &terms);
+        declare_items(lot.progress.len());
+        let may_leave = roll.receipt.settled() == Some(Ok(()))
+            && (self.hub.as_deref(), incarnation()) == (Some(lot.terms.hub), lot.terms.history);
+        let (mut transfers, mut open) = (Vec::new(), Vec::new());
+        for nth in 0..lot.progress.len() {
+            match &lot.progress[nth] {
+                progress if !progress.is_open() => {}
+                progress if may_leave && !progress.is_spilled => {
+                    let Payment { id, account, payee, amount, reference, .. } =
+                        lot.terms.slips[nth].payment(progress);
+                    transfers.push(Transfer {
+                        id,
+                        account,
+                        payee,
+                        amount,
+                        reference,
+                        deadline: None,
+                        mode: Mode::Offer,
+                    });
+                    open.push((open.len() as u8, nth as u8));
+                }
+                // Another history may have sent it from here.
+                _ if incarnation() != lot.terms.history => self.end_apart(
+                    &mut lot,
+                    nth,
+                    End::Failed(crate::for_now("unavailable", "the kernel was restored")),
+                ),
+                _ => self.end_apart(&mut lot, nth, End::Alone),
+            }
         }
-        let key = row.payment.key();
-        if history == incarnation() && self.order(&key).is_none() {
+        self.lots.keep(&lot);
+        let hub = granted::<Switch>(lot.terms.hub, hub::GRANT).with_expiry(PATIENCE);
+        (!open.is_empty()).then(|| Flight {
+            parts: Parts::of(hub.transfer_all(transfers)),
+            open,
+            since: Moment::now(),
+        })
+    }
+
+    /// Returns the places in the call of those that are now paid, and what is left.
+    fn hear_roll(&mut self, this: Ref<Self>, roll: &Roll, flight: &Flight) -> (Bytes, Option<Flight>) {
+        let (terms, Flight { mut parts, mut open, since }) = (self.lots.terms(roll.lot), flight.clone());
+        let (mut lot, mut paid) = (self.lots.open(roll.lot, &terms), Vec::new());
+        declare_items(open.len());
+        for (nth, end) in take_ends(&mut parts, &mut open) {
+            let progress = &mut lot.progress[usize::from(nth)];
+            if matches!(end, End::Paid) && !progress.is_spilled {
+                (progress.stage, progress.waits_ms[2]) = (Stage::Paid, if_slow(ms_since(since)));
+                paid.push(nth);
+            } else {
+                self.end_apart(&mut lot, nth.into(), end);
+            }
+        }
+        if !open.is_empty() && (Moment::now() >= since + SETTLING || self.has_given_up(since)) {
+            let open =
+                open.drain(..).map(|(place, nth)| (place, self.let_go(&mut lot, nth.into()))).collect();
+            clerk::forward(this, Forwarding { parts, open });
+        }
+        let seats = Vec::from_iter(paid.iter().map(|nth| lot.terms.slips[usize::from(*nth)].seat));
+        if !paid.is_empty() {
+            let serial = self.next_serial();
+            self.lots.note_ends(serial, roll.lot, paid);
+        }
+        self.lots.keep(&lot);
+        (seats.into(), (!open.is_empty()).then_some(Flight { parts, open, since }))
+    }
+
+    /// Returns what is to be told of its sending.
+    fn let_go(&mut self, lot: &mut Lot<'_>, nth: usize) -> Resolver<Status> {
+        self.spill_from(lot, nth);
+        lot.progress[nth].stage = Stage::Gone;
+        self.end_arrival(&lot.terms.slips[nth].key(), false);
+        self.lots.take_sending(lot, nth).expect("it was in doubt").1
+    }
+
+    fn end_apart(&mut self, lot: &mut Lot<'_>, nth: usize, end: End) {
+        let (row, key) = (lot.terms.slips[nth].kept(&lot.progress[nth]), lot.terms.slips[nth].key());
+        let status = match &end {
+            End::Paid => Some(Status { outcome: Outcome::Committed, code: None, reason: None }),
+            End::Ended(status) => Some(status.clone()),
+            _ => None,
+        };
+        clerk::resolve(self.let_go(lot, nth), end);
+        if let Some(status) = status {
+            self.end_order(&row, status);
+        } else if lot.terms.history == incarnation() && self.order(&key).is_none() {
             self.forget_order(&key);
             self.note_no_row(key);
         }
-        false
     }
 }
 
-/// Says of each row whether this call has paid it.
-pub(super) async fn pay(bank: Ref<Bank>, orders: &[Order]) -> Result<Vec<bool>> {
+/// Returns the places in the call of the rows that it has paid.
+pub(super) async fn pay(bank: Ref<Bank>, roll: &Roll) -> Vec<u8> {
+    _ = timeout(PATIENCE, roll.receipt).await;
+    let (mut next, mut paid) = (bank.update(|it| it.send_roll(roll)), Vec::new());
+    while let Some(flight) = next {
+        await_hub(bank, &[flight.parts.next], flight.since, flight.since + SETTLING).await;
+        let (seats, rest) = bank.update(|it| it.hear_roll(bank, roll, &flight));
+        paid.extend_from_slice(&seats);
+        next = rest;
+    }
+    paid
+}
+
+/// Claims and notes those of the rows that are plainly new, if any are.
+pub(super) async fn begin(bank: Ref<Bank>, orders: &[Order]) -> Result<Option<Roll>> {
     ensure!(orders.len() <= MOST_LISTED, "give at most {MOST_LISTED} rows in one call");
-    let Some(first) = orders.first() else { return Ok(Vec::new()) };
+    let Some(first) = orders.first() else { return Ok(None) };
     let payroll = payroll_of(&first.id).filter(|_| first.id.len() <= MAX_ID_BYTES);
     let payroll =
         payroll.filter(|it| ![requests::PREFIX, returns::PREFIX].iter().any(|prefix| it.starts_with(prefix)));
@@ -192,74 +324,42 @@ pub(super) async fn pay(bank: Ref<Bank>, orders: &[Order]) -> Result<Vec<bool>> 
         "the rows must be of one payroll and one account, with `may_wait` and no `queue`"
     );
     // No other call says meanwhile that there is no such row.
-    let key = &arrival_of(first.account, payroll);
-    bank.update(|bank| bank.arrive(key, Moment::now() + 4 * RELAYED));
-    let history = incarnation();
-    let drafted = draft_all(bank, payroll, orders).await;
+    let (key, history) = (&arrival_of(first.account, payroll), incarnation());
+    bank.update(|bank| {
+        bank.arrive(key, Moment::now() + 5 * RELAYED);
+        let ledgers = BTreeSet::from_iter(orders.iter().filter_map(ledger_of));
+        bank.listed_ledgers
+            .claim_many(ledgers.into_iter().map(|it| ((payroll.to_owned(), it.to_owned()), None)));
+    });
+    let found = find(bank, payroll, orders).await;
     bank.update(|bank| bank.end_arrival(key, false));
-    if drafted.is_err() {
+    if found.is_err() {
         // An error takes back its own crank.
         sleep(Duration::ZERO).await;
     }
-    let ((rows, homes, hub), mut paid) = (drafted?, vec![false; orders.len()]);
-    let is_unchanged = || history == incarnation() && bank.read(|bank| bank.hub.as_ref() == Some(&hub));
-    let claimed = is_unchanged().then(|| bank.update(|bank| bank.claim_all(payroll, &rows, &homes)));
-    let (Some((claimed, receipt)), began) = (claimed.flatten(), Moment::now()) else { return Ok(paid) };
-    if timeout(PATIENCE, receipt).await != Ok(Ok(())) || !is_unchanged() {
-        return Ok(paid);
-    }
-    let rows = chosen(rows, &claimed);
-    let kept =
-        bank.update(|bank| Vec::from_iter(rows.iter().map(|(_, row)| bank.take_recorded(row, receipt))));
-    let (places, rows): (Vec<_>, Vec<_>) = chosen(rows, &kept).into_iter().unzip();
-    let note_wait =
-        |whom, what, ms| rows.iter().for_each(|it| waits::note(bank, &it.payment.key(), whom, what, ms));
-    note_wait("the directory", "record it", ms_since(began));
-
-    let (answers, began) = (bank.update(|it| it.dispatch_all(bank, &rows, Mode::Offer)), Moment::now());
-    let answers = Vec::from_iter(answers.into_iter().map(|it| it.unwrap_or_else(Promise::rejected)));
-    _ = timeout(SETTLING, join_all(&answers)).await;
-    note_wait(THE_HUB, waits::SETTLE, ms_since(began));
-    let ends = bank.update(|bank| {
-        vatkeep_sdk::declare_items(rows.len());
-        Vec::from_iter(rows.iter().zip(&answers).map(|(row, answer)| bank.end_row(row, *answer, history)))
-    });
-    chosen(places, &ends).into_iter().for_each(|place| paid[place] = true);
-    Ok(paid)
+    let found = found?;
+    Ok((history == incarnation())
+        .then(|| bank.update(|bank| bank.begin_roll(payroll, orders, &found)))
+        .flatten())
 }
 
-/// The rows whose payees it has found, with their places, and the hub that has said what their ledgers' names mean.
-async fn draft_all(
-    bank: Ref<Bank>,
-    payroll: &str,
-    orders: &[Order],
-) -> Result<(Vec<(usize, Kept)>, Homes, String)> {
-    bank.update(|bank| {
-        let ledgers = BTreeSet::from_iter(orders.iter().filter_map(ledger_of));
-        bank.listed_ledgers
-            .claim_many(ledgers.into_iter().map(|it| ((payroll.to_owned(), it.to_owned()), ())));
-    });
+async fn find(bank: Ref<Bank>, payroll: &str, orders: &[Order]) -> Result<Found> {
     know_all_rows(bank).await?;
     let hub = surveyed_hub(bank, RELAYED).await?;
-    let names = bank.read(|bank| bank.ledgers_listed(payroll));
+    let names = bank.read(|bank| Vec::from_iter(bank.ledgers_listed(payroll).into_iter().map(|it| it.0)));
     let asked = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).homes_of(&names);
     let payees = resolve(bank, &hub, orders).await;
     // A hub or an escrow of version 0.7 does not say, so no row is plain.
-    let homes = answer(THE_HUB, RELAYED, asked).await.unwrap_or_default();
-    let homes = Homes(names.into_iter().zip(homes).collect());
-    let rows = orders.iter().zip(payees).enumerate().filter(|(_, (order, _))| ledger_of(order).is_some());
-    let rows = rows.filter_map(|(place, (order, payee))| Some((place, draft(order, payee?, &homes)?)));
-    Ok((rows.collect(), homes, hub))
+    let homes = relayed(bank, asked).await.unwrap_or_default();
+    Ok(Found { hub, homes: names.into_iter().zip(homes).collect(), payees })
 }
 
 /// Each row's payee, unless its bank has not named one whose name matches.
-async fn resolve(bank: Ref<Bank>, hub: &str, orders: &[Order]) -> Vec<Option<Side>> {
+async fn resolve(bank: Ref<Bank>, hub: &str, orders: &[Order]) -> Vec<Option<u64>> {
     let (mut payees, mut lists) = (vec![None; orders.len()], BTreeMap::<_, (Vec<_>, Vec<_>)>::new());
     for (place, order) in orders.iter().enumerate() {
         match &order.to {
-            Payee::Account { ledger, account } => {
-                payees[place] = Some(Side { ledger: ledger.clone(), account: *account })
-            }
+            Payee::Account { account, .. } => payees[place] = Some(*account),
             Payee::Alias(to) => {
                 if let Ok((alias, ledger)) = aliases::split(to) {
                     lists.entry(ledger).or_default().extend([(place, (alias, order.name.as_deref()))]);
@@ -267,7 +367,7 @@ async fn resolve(bank: Ref<Bank>, hub: &str, orders: &[Order]) -> Vec<Option<Sid
             }
         }
     }
-    let (lists, until) = (Vec::from_iter(lists), Moment::now() + RELAYED);
+    let (lists, since) = (Vec::from_iter(lists), Moment::now());
     let mut parts = (!lists.is_empty()).then(|| {
         bank.read(|_| {
             let lists =
@@ -275,20 +375,20 @@ async fn resolve(bank: Ref<Bank>, hub: &str, orders: &[Order]) -> Vec<Option<Sid
             Parts::of(granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).resolve_all(lists))
         })
     });
-    while let Some(mut rest) = parts
-        && timeout_at(until, rest.next).await.is_ok()
-    {
+    while let Some(mut rest) = parts {
+        await_hub(bank, &[rest.next], since, since + RELAYED).await;
+        let has_come = rest.next.settled().is_some();
         let (ends, end) = rest.take::<Resolved>();
         for (nth, end) in ends {
-            if let (Some((ledger, (places, _))), Resolved::Accounts(accounts, _)) =
+            if let (Some((_, (places, _))), Resolved::Accounts(accounts, _)) =
                 (lists.get(usize::from(nth)), end)
             {
                 for (place, account) in places.iter().zip(accounts) {
-                    payees[*place] = account.map(|account| Side { ledger: ledger.to_string(), account });
+                    payees[*place] = account;
                 }
             }
         }
-        parts = end.is_none().then_some(rest);
+        parts = (has_come && end.is_none()).then_some(rest);
     }
     payees
 }

@@ -621,14 +621,15 @@ fn a_crash_or_a_restore_at_any_step_of_a_run_pays_each_once() {
 fn overdue_payments_are_voided_many_at_a_time() {
     let world = World::new();
     let scheme = Scheme::new(&world);
+    scheme.pay(0, "known", "bo@south", 1);
     let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
-    for nth in 0..50 {
+    for nth in 0..100 {
         scheme.banks[0].pay(Order { queue, ..order_to(&nth.to_string(), "south", 1, 5000) }).wait().unwrap();
     }
     world.advance(HOUR - A_WHILE);
-    let batches = || world.status(scheme.centre.kernel).counters.records;
-    let before = batches();
+    let cranks = || world.status(scheme.centre.kernel).counters.cranks;
+    let before = cranks();
     world.advance(A_WHILE);
-    assert_eq!(scheme.fates(["0", "49"]), ["refunded expired"; 2]);
-    assert!(batches() - before < 50, "{}", batches() - before);
+    assert_eq!(scheme.fates(["0", "99"]), ["refunded expired"; 2]);
+    assert!(cranks() - before < 100, "{}", cranks() - before);
 }
