@@ -25,8 +25,9 @@ use super::{
 use crate::{
     MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE,
     companion::write,
+    for_now,
     hub::{self, Switch, SwitchCalls},
-    messages::{End, Mode, Outcome, Resolved, Side, Status, Transfer},
+    messages::{End, Mode, Resolved, Side, Status, Transfer},
     ms_since,
     parts::{MOST_LISTED, Parts, pack},
 };
@@ -80,6 +81,17 @@ struct Flight {
     parts: Parts,
     open: Vec<(u8, u8)>,
     since: Moment,
+}
+
+/// What one crank has done with a roll.
+#[record]
+#[derive(Default)]
+struct Step {
+    /// By their places in the call.
+    paid: Bytes,
+    /// With the answers to their sendings.
+    spilled: Vec<(Kept, Promise<Status>)>,
+    flight: Option<Flight>,
 }
 
 /// Stands for all the rows of the lists that have yet to be stored.
@@ -198,16 +210,22 @@ impl Bank {
     }
 
     /// Sends the rows that no other call has taken over, if the directory has them.
-    fn send_roll(&mut self, roll: &Roll) -> Option<Flight> {
+    fn send_roll(&mut self, roll: &Roll) -> Step {
         let terms = self.lots.terms(roll.lot);
-        let mut lot = self.lots.open(roll.lot, &terms);
+        let (mut lot, mut step) = (self.lots.open(roll.lot, &terms), Step::default());
         declare_items(lot.progress.len());
-        let may_leave = roll.receipt.settled() == Some(Ok(()))
-            && (self.hub.as_deref(), incarnation()) == (Some(lot.terms.hub), lot.terms.history);
+        let is_restored = incarnation() != lot.terms.history;
+        let may_leave = roll.receipt.settled() == Some(Ok(())) && self.hub.as_deref() == Some(lot.terms.hub);
         let (mut transfers, mut open) = (Vec::new(), Vec::new());
         for nth in 0..lot.progress.len() {
             match &lot.progress[nth] {
                 progress if !progress.is_open() => {}
+                // The lost history may have sent it.
+                _ if is_restored => {
+                    _ = self
+                        .let_go(&mut lot, nth, &mut step)
+                        .reject(for_now("unavailable", "the kernel was restored"))
+                }
                 progress if may_leave && !progress.is_spilled => {
                     let Payment { id, account, payee, amount, reference, .. } =
                         lot.terms.slips[nth].payment(progress);
@@ -222,28 +240,18 @@ impl Bank {
                     });
                     open.push((open.len() as u8, nth as u8));
                 }
-                // Another history may have sent it from here.
-                _ if incarnation() != lot.terms.history => self.end_apart(
-                    &mut lot,
-                    nth,
-                    End::Failed(crate::for_now("unavailable", "the kernel was restored")),
-                ),
-                _ => self.end_apart(&mut lot, nth, End::Alone),
+                _ => clerk::resolve(self.let_go(&mut lot, nth, &mut step), End::Alone),
             }
         }
         self.lots.keep(&lot);
         let hub = granted::<Switch>(lot.terms.hub, hub::GRANT).with_expiry(PATIENCE);
-        (!open.is_empty()).then(|| Flight {
-            parts: Parts::of(hub.transfer_all(transfers)),
-            open,
-            since: Moment::now(),
-        })
+        let parts = (!open.is_empty()).then(|| Parts::of(hub.transfer_all(transfers)));
+        Step { flight: parts.map(|parts| Flight { parts, open, since: Moment::now() }), ..step }
     }
 
-    /// Returns the places in the call of those that are now paid, and what is left.
-    fn hear_roll(&mut self, this: Ref<Self>, roll: &Roll, flight: &Flight) -> (Bytes, Option<Flight>) {
+    fn hear_roll(&mut self, this: Ref<Self>, roll: &Roll, flight: &Flight) -> Step {
         let (terms, Flight { mut parts, mut open, since }) = (self.lots.terms(roll.lot), flight.clone());
-        let (mut lot, mut paid) = (self.lots.open(roll.lot, &terms), Vec::new());
+        let (mut lot, mut step, mut paid) = (self.lots.open(roll.lot, &terms), Step::default(), Vec::new());
         declare_items(open.len());
         for (nth, end) in take_ends(&mut parts, &mut open) {
             let progress = &mut lot.progress[usize::from(nth)];
@@ -251,42 +259,40 @@ impl Bank {
                 (progress.stage, progress.waits_ms[2]) = (Stage::Paid, if_slow(ms_since(since)));
                 paid.push(nth);
             } else {
-                self.end_apart(&mut lot, nth.into(), end);
+                clerk::resolve(self.let_go(&mut lot, nth.into(), &mut step), end);
             }
         }
         if !open.is_empty() && (Moment::now() >= since + SETTLING || self.has_given_up(since)) {
-            let open =
-                open.drain(..).map(|(place, nth)| (place, self.let_go(&mut lot, nth.into()))).collect();
-            clerk::forward(this, Forwarding { parts, open });
+            // No one waits for these.
+            let let_go =
+                |(place, nth): (u8, u8)| (place, self.let_go(&mut lot, nth.into(), &mut Step::default()));
+            clerk::forward(this, Forwarding { parts, open: open.drain(..).map(let_go).collect() });
         }
-        let seats = Vec::from_iter(paid.iter().map(|nth| lot.terms.slips[usize::from(*nth)].seat));
+        step.paid = Vec::from_iter(paid.iter().map(|nth| lot.terms.slips[usize::from(*nth)].seat)).into();
         if !paid.is_empty() {
             let serial = self.next_serial();
             self.lots.note_ends(serial, roll.lot, paid);
         }
         self.lots.keep(&lot);
-        (seats.into(), (!open.is_empty()).then_some(Flight { parts, open, since }))
+        Step { flight: (!open.is_empty()).then_some(Flight { parts, open, since }), ..step }
     }
 
     /// Returns what is to be told of its sending.
-    fn let_go(&mut self, lot: &mut Lot<'_>, nth: usize) -> Resolver<Status> {
+    fn let_go(&mut self, lot: &mut Lot<'_>, nth: usize, step: &mut Step) -> Resolver<Status> {
         self.spill_from(lot, nth);
+        let (answer, resolver) = self.lots.take_sending(lot, nth).expect("it was in doubt");
+        let row = lot.terms.slips[nth].kept(&lot.progress[nth]);
         lot.progress[nth].stage = Stage::Gone;
-        self.end_arrival(&lot.terms.slips[nth].key(), false);
-        self.lots.take_sending(lot, nth).expect("it was in doubt").1
+        self.end_arrival(&row.payment.key(), false);
+        step.spilled.push((row, answer));
+        resolver
     }
 
-    fn end_apart(&mut self, lot: &mut Lot<'_>, nth: usize, end: End) {
-        let (row, key) = (lot.terms.slips[nth].kept(&lot.progress[nth]), lot.terms.slips[nth].key());
-        let status = match &end {
-            End::Paid => Some(Status { outcome: Outcome::Committed, code: None, reason: None }),
-            End::Ended(status) => Some(status.clone()),
-            _ => None,
-        };
-        clerk::resolve(self.let_go(lot, nth), end);
-        if let Some(status) = status {
-            self.end_order(&row, status);
-        } else if lot.terms.history == incarnation() && self.order(&key).is_none() {
+    fn end_spilled(&mut self, row: &Kept, answer: Promise<Status>, history: u64) {
+        let key = row.payment.key();
+        if let Some(Ok(status)) = answer.settled() {
+            self.end_order(row, status);
+        } else if history == incarnation() && self.order(&key).is_none() {
             self.forget_order(&key);
             self.note_no_row(key);
         }
@@ -295,13 +301,19 @@ impl Bank {
 
 /// Returns the places in the call of the rows that it has paid.
 pub(super) async fn pay(bank: Ref<Bank>, roll: &Roll) -> Vec<u8> {
+    let (history, mut paid, mut spilled) = (incarnation(), Vec::new(), Vec::new());
     _ = timeout(PATIENCE, roll.receipt).await;
-    let (mut next, mut paid) = (bank.update(|it| it.send_roll(roll)), Vec::new());
-    while let Some(flight) = next {
+    let (until, mut step) = (Moment::now() + SETTLING, bank.update(|it| it.send_roll(roll)));
+    loop {
+        paid.extend_from_slice(&step.paid);
+        spilled.extend(step.spilled);
+        let Some(flight) = step.flight else { break };
         await_hub(bank, &[flight.parts.next], flight.since, flight.since + SETTLING).await;
-        let (seats, rest) = bank.update(|it| it.hear_roll(bank, roll, &flight));
-        paid.extend_from_slice(&seats);
-        next = rest;
+        step = bank.update(|it| it.hear_roll(bank, roll, &flight));
+    }
+    if !spilled.is_empty() {
+        _ = timeout_at(until, join_all(&Vec::from_iter(spilled.iter().map(|it| it.1)))).await;
+        bank.update(|bank| spilled.iter().for_each(|(row, answer)| bank.end_spilled(row, *answer, history)));
     }
     paid
 }
