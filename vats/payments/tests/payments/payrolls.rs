@@ -444,7 +444,7 @@ fn a_list_pays_its_plainly_new_rows_and_leaves_the_rest_as_they_were() {
     assert_eq!(bank.pay_rows(vec![corrected]).wait().unwrap(), [true]);
     assert_eq!(scheme.balances(), [695, 1100, 1200]);
     let anothers = Order { account: 2, ..order_to(&nth_row(9), "south", 3, 1) };
-    assert_eq!(bank.pay_rows(listed(&[anothers.clone()])).wait().unwrap(), [false]);
+    assert_eq!(bank.pay_rows(listed(std::slice::from_ref(&anothers))).wait().unwrap(), [false]);
     bank.pay_rows(listed(&[rows[0].clone(), anothers])).wait().unwrap_err();
 }
 
@@ -487,7 +487,7 @@ fn a_listed_row_that_is_pending_in_a_restore_keeps_its_payee_at_a_spare_hub() {
     assert_eq!(bank.payment(1, BY_ALIAS, None).wait().unwrap().unwrap().outcome, Outcome::Pending);
     scheme.move_to_a_spare_hub();
     let respelt = order_to(BY_NUMBER, "south", 1, 300);
-    bank.pay_rows(listed(&[respelt.clone()]));
+    bank.pay_rows(listed(std::slice::from_ref(&respelt)));
     bank.pay_row(respelt, None);
     world.advance(Duration::from_secs(1));
     for question in worker.next().wait().unwrap() {
