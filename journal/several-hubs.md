@@ -47,3 +47,22 @@ A wrong guess: `join` first took the list of hubs as a second argument. The type
 
 A hub's `apply` admits banks by their addresses, and waits for none. Each bank's has the hubs connect it. So a bank that is down holds up no one, and a new bank needs no second run at the hubs.
 On one busy machine, four hubs took 2.8 s, and then 49 banks 1.6 s, eight at a time.
+
+## What more hubs carry
+
+The target is 1.8 times one hub's rate with two, and 3.3 times with four. **It has not been shown.** Every run below shared 32 cores with other work, at a load of 28 to 63, and that work also ran on the hubs' cores.
+Each is 3 s of `bench pay --hubs H --hub-cores 1 --banks B`, with stores in memory, in thousands of payments a second. They ran alternately.
+
+| Path | Banks | Open calls for each hub | One hub | Two | Four | Ratios of the medians |
+|---|---|---|---|---|---|---|
+| A message for each payment | 8 | 1,500 | 4.7 | 10.7 | 17.2 | 2.3, 3.6, of one run |
+| Lots | 12 | 4,000 | 11.0, 13.8, 8.6, 10.3, 4.2 | 17.8, 20.4, 6.0, 25.1, 8.0 | 55.4, 45.5, 14.9, 20.8, 49.4 | 1.7, 4.4 |
+| Lots | 4 | 4,000 | 11.9, 12.5, 10.0, 19.0 | 33.1, 19.5, 28.2, 25.1 | 84.1, 59.6, 42.3, 27.9 | 2.2, 4.2 |
+| Lots, on a shared disk | 12 | 4,000 | 15.2 | 14.3 | 18.8 | 0.9, 1.2, of one run, with two or four hubs at 0.6 of a core |
+
+Hubs say nothing to each other for a payment, and the first row scales as that suggests. The ratios of the next two mean little, since a hub's cost follows the size of the lots that it is sent:
+it made 4,000 to 24,000 payments for each second of its core, as cranks for each payment fell from 7.5 to 0.5. A ratio above the number of hubs only shows that one hub ran on smaller lots.
+
+Nothing makes lots grow when the hub is what is full. A lot is the calls that wait together at a bank's door, and a bank with room has few. So twelve idle banks can hold a full hub at the old path's rate.
+A wait of 300 ms could spare a bank 20 ms to gather in, but its gap stops at 4 ms, and applies only if input comes during its syncs. Neither a wider gap, nor holding orders back while a bank has
+many lots out, has been tried. `--spare-wait-ms 30` gained nothing, in one run: 8.4 and 15.5 with twelve banks.
