@@ -35,3 +35,8 @@ The busiest escrows suffered first: each shared its machine with 110 other copie
 - **The file is harsher than the target.** It has three times the copies on a machine, and each has a third of the company for its groups. A faithful third has a third of the members.
 - **Most leads moved while modules were compiled.** On one machine of the second run, 121 waits for the shared cache of code ran out, and those kernels all compiled for themselves, on three to five cores, for the whole run.
 - **The three outboxes were not explained.** The one that the report shows had one entry, and both its kernels had changed leaders. No balance was wrong.
+
+## A faithful third, by name
+
+**The question.** Banks call `pay`, and a hub gathers the small members' payments. Does a third of that network, with a third of its banks, hold on the same thirty machines, and through the loss of the leaders' site?
+On one machine its 1,008 processes would share 32 cores and one disk, where they need about 150. The file is `cluster-third-by-name.toml`.
