@@ -107,28 +107,30 @@ fn words(name: &str, joins: fn(char) -> bool) -> Vec<String> {
 }
 
 /// Case, punctuation and the order of words do not count.
-fn compare(given: &str, held: &str) -> Likeness {
+fn is_match(given: &str, held: &str) -> bool {
     if given.eq_ignore_ascii_case(held) {
-        return Likeness::Match;
+        return true;
     }
-    let folded = [given, held].map(fold);
-    let [given, held] = folded.each_ref().map(|name| {
+    let [given, held] = [given, held].map(fold).map(|name| {
         [|_| false, |it| it == '.', is_punctuation].map(|joins| {
-            let mut words = words(name, joins);
+            let mut words = words(&name, joins);
             words.sort_unstable();
             words
         })
     });
-    let mut names = folded.each_ref().map(|name| words(name, |_| false));
+    given.iter().any(|it| held.contains(it))
+}
+
+fn compare(given: &str, held: &str) -> Likeness {
+    if is_match(given, held) {
+        return Likeness::Match;
+    }
+    let mut names = [given, held].map(|name| words(&fold(name), |_| false));
     let share =
         |[given, held]: &[Vec<String>; 2]| strsim::normalized_levenshtein(&given.join(" "), &held.join(" "));
     let in_order = share(&names);
     names.iter_mut().for_each(|words| words.sort_unstable());
-    match () {
-        () if given.iter().any(|it| held.contains(it)) => Likeness::Match,
-        () if in_order.max(share(&names)) >= CLOSE => Likeness::CloseMatch,
-        () => Likeness::NoMatch,
-    }
+    if in_order.max(share(&names)) >= CLOSE { Likeness::CloseMatch } else { Likeness::NoMatch }
 }
 
 impl Holder {
@@ -284,17 +286,22 @@ impl Bank {
             || self.former_holders.contains(&(self.key_of(alias)?, account)))
     }
 
-    /// For a packed list of aliases.
-    pub(super) fn accounts_of(&self, list: &[u8]) -> Result<Vec<Option<u64>>> {
-        let list = postcard::from_bytes::<Vec<Sought<'_>>>(list).ok();
-        let list = list.filter(|it| it.len() <= MOST_LISTED).ok_or("this is no list of aliases")?;
-        vatkeep_sdk::declare_items(list.len());
-        let holders = self.aliases.get_many(list.iter().map(|it| key(it.0).unwrap_or_default()));
-        let account = |((alias, name), holder): (Sought<'_>, Option<Holder>)| {
-            let (account, checked) = holder.or_else(|| self.holder(alias).ok())?.check(name).ok()?;
-            (name.is_none() || checked.result == Likeness::Match).then_some(account)
+    /// A list that cannot be read gets an empty one, since the others may be other banks'.
+    pub(super) fn accounts_of(&self, lists: &[Bytes]) -> Vec<Vec<Option<u64>>> {
+        let read =
+            |list| postcard::from_bytes::<Vec<Sought<'_>>>(list).ok().filter(|it| it.len() <= MOST_LISTED);
+        let lists = Vec::from_iter(lists.iter().map(|it| read(it).unwrap_or_default()));
+        let holders = self.aliases.get_many(lists.iter().flatten().map(|it| key(it.0).unwrap_or_default()));
+        vatkeep_sdk::declare_items(holders.len());
+        let mut holders = holders.into_iter();
+        let mut account = |&(alias, given): &Sought<'_>| {
+            let Holder(account, name, reveal) =
+                holders.next().flatten().or_else(|| self.holder(alias).ok())?;
+            let may_match =
+                |given| reveal != Reveal::Nothing && check_text("", given, MAX_TEXT_BYTES).is_ok();
+            given.is_none_or(|given| may_match(given) && is_match(given, &name)).then_some(account)
         };
-        Ok(list.into_iter().zip(holders).map(account).collect())
+        lists.iter().map(|list| list.iter().map(&mut account).collect()).collect()
     }
 
     pub(super) fn holder(&self, alias: &str) -> Result<Holder> {

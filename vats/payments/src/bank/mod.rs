@@ -809,9 +809,9 @@ impl Counter {
         called_by_hub(this).await?.read(|bank| bank.holder(&alias)?.check(name.as_deref()))
     }
 
-    /// The account of each of these packed aliases, if it has one, and any name that is given matches.
-    pub async fn resolve_all(this: Ref<Self>, aliases: Bytes) -> Result<Vec<Option<u64>>> {
-        called_by_hub(this).await?.read(|bank| bank.accounts_of(&aliases))
+    /// The account of each alias in these packed lists, if it has one, and any name that is given matches.
+    pub async fn resolve_all(this: Ref<Self>, lists: Vec<Bytes>) -> Result<Vec<Vec<Option<u64>>>> {
+        Ok(called_by_hub(this).await?.read(|bank| bank.accounts_of(&lists)))
     }
 
     pub async fn present(this: Ref<Self>, from: String, demand: Demand) -> Result<RequestState> {

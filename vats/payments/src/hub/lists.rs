@@ -1,27 +1,23 @@
-//! A bank's lists: of transfers, for the escrow, and of aliases, for their banks.
+//! A bank's list of transfers.
 //!
-//! The hub does only the usual with a list. It answers any other item as [`End::Alone`] or [`Resolved::Alone`], and the bank
+//! The hub does only the usual with a list. It answers any other item as [`End::Alone`], and the bank
 //! sends that by itself. So the hub never begins a transfer out of the order in which its bank's calls came.
 
 use vatkeep_sdk::{declare_items, prelude::*};
 
 use super::{
-    Hub, Switch, check_member, counter, not_admitted,
+    Hub, Switch, check_member,
     transfers::{self, GRACE_MS, Terms, may_have_another_form},
 };
 use crate::{
     PATIENCE, answer,
-    bank::CounterCalls,
-    for_now, heard, is_lasting,
-    messages::{End, Resolved, Status, Transfer},
-    ms_since, no_answer,
+    messages::{End, Status, Transfer},
+    no_answer,
     parts::{Break, MOST_LISTED, Part, Parts, pack, unpack},
     under_way,
 };
 
 const THE_ESCROW: &str = "the escrow";
-/// The other banks' answers gather for half as long as the first took, and no longer than this, so that the transfers share a list.
-const GATHERING: Duration = Duration::from_millis(10);
 
 /// As the escrow takes it.
 #[record]
@@ -64,23 +60,10 @@ pub(super) struct Straggler {
     answer: Option<(Promise<Status>, Moment)>,
 }
 
-/// The lists of aliases that their banks have yet to answer.
-#[record(compact)]
-#[derive(Clone)]
-pub(super) struct Asking {
-    /// The calling bank's address and name.
-    member: (String, String),
-    since: Moment,
-    open: Vec<(u8, String, Accounts)>,
-}
-
-type Accounts = Promise<Vec<Option<u64>>>;
-
 #[record]
 #[derive(Clone)]
 enum Job {
     Paying(Paying, Resolver<Part<End>>),
-    Asking(Asking, Resolver<Part<Resolved>>),
     Straggler(Straggler, Resolver<Status>),
 }
 
@@ -98,7 +81,6 @@ impl Relay {
         let (hub, job) = this.read(|it| (it.hub, it.job.clone()));
         match job {
             Job::Paying(paying, next) => next.fulfil(paying.next_part(hub).await),
-            Job::Asking(asking, next) => next.fulfil(asking.next_part(hub).await),
             Job::Straggler(straggler, end) => match straggler.end(hub).await {
                 Ok(status) => end.fulfil(status),
                 Err(error) => end.reject(error),
@@ -237,53 +219,5 @@ impl Straggler {
         let answer = transfers::make(hub, &self.bank, &self.transfer).await;
         answer
             .map_err(|error| if may_have_another_form(&error) { error } else { under_way(&self.transfer.id) })
-    }
-}
-
-#[tails]
-pub(super) async fn resolve_all(
-    switch: Ref<Switch>,
-    hub: Ref<Hub>,
-    address: String,
-    lists: Vec<(String, Bytes)>,
-) -> Result<Part<Resolved>> {
-    ensure!(lists.len() <= MOST_LISTED, "a list has at most {MOST_LISTED} banks");
-    declare_items(lists.len());
-    let name = hub.read(|hub| hub.names.get(&address)).ok_or_else(|| not_admitted(&address))?;
-    let ask = |(place, (bank, aliases)): (u8, (String, Bytes))| {
-        let asked = counter(hub, &bank).map(|it| it.with_expiry(PATIENCE).resolve_all(aliases));
-        (place, bank, asked.unwrap_or_else(Promise::rejected))
-    };
-    let open = (0..).zip(lists).map(ask).collect();
-    tail!(Switch::resolving(switch, Asking { member: (address, name), since: Moment::now(), open }))
-}
-
-impl Asking {
-    pub async fn next_part(mut self, hub: Ref<Hub>) -> Part<Resolved> {
-        let asked = Vec::from_iter(self.open.iter().map(|it| it.2));
-        let is_overdue = asked.is_empty() || timeout_at(self.since + PATIENCE, first(&asked)).await.is_err();
-        let span = (self.since.elapsed() / 2).min(GATHERING);
-        if asked.len() > 1 && !is_overdue && span >= Duration::from_millis(1) {
-            _ = timeout(span, join_all(&asked)).await;
-        }
-        declare_items(asked.len());
-        let (mut ends, waited_ms) = (Vec::new(), ms_since(self.since));
-        let as_member = check_member(hub, &self.member.0, &self.member.1);
-        self.open.retain(|(place, bank, asked)| {
-            let end = match asked.settled() {
-                None if !is_overdue => return true,
-                _ if let Err(error) = &as_member => Resolved::Failed(for_now("unavailable", error.message())),
-                Some(Err(error)) if error.code() == Some(Code::NoSuchMethod) => Resolved::Alone,
-                answer => match heard(bank, answer) {
-                    Ok(accounts) => Resolved::Accounts(accounts, waited_ms),
-                    Err(error) if is_lasting(&error) => Resolved::Alone,
-                    Err(error) => Resolved::Failed(error),
-                },
-            };
-            ends.push((*place, end));
-            false
-        });
-        let rest = (!self.open.is_empty()).then(|| leave(hub, |next| Job::Asking(self, next)));
-        Part { ends, rest }
     }
 }

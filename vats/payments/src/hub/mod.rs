@@ -2,6 +2,7 @@
 //!
 //! Banks call it by its grant, so nothing has to be passed again after a restore. A bank can debit only its own ledger.
 
+mod aliases;
 mod lists;
 mod moves;
 mod requests;
@@ -9,7 +10,8 @@ mod scheme;
 mod transfers;
 mod windows;
 
-use lists::{Asking, Paying, Relay};
+use aliases::Round;
+use lists::{Paying, Relay};
 pub(crate) use moves::CONNECTING;
 pub(crate) use scheme::MOST_HUBS;
 use scheme::Peer;
@@ -28,7 +30,7 @@ use crate::{
     refusal,
 };
 
-vat!(Hub, HubReader, Peer, Relay, Switch, Windows);
+vat!(Hub, HubReader, Peer, Relay, Round, Switch, Windows);
 
 pub(crate) const GRANT: &str = "hub";
 /// It is a part of a request's settlement ID.
@@ -60,6 +62,9 @@ pub struct Hub {
     offset: Option<u64>,
     #[serde(default, rename = "admits_members")]
     admits_members: bool,
+    /// The one that has yet to leave.
+    #[serde(default, rename = "alias_round")]
+    alias_round: Option<Ref<Round>>,
     /// After a trap, the next round waits until then.
     #[serde(default, rename = "pause")]
     pause: Option<Moment>,
@@ -151,6 +156,7 @@ impl Vat for Hub {
             peers: Map::new(),
             offset: None,
             admits_members: false,
+            alias_round: None,
             pause: None,
         });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
@@ -415,13 +421,12 @@ impl Switch {
     }
 
     /// Passes each packed list of aliases to the bank that it names.
-    pub async fn resolve_all(this: Ref<Self>, lists: Vec<(String, Bytes)>) -> Result<Part<Resolved>> {
+    pub async fn resolve_all(
+        this: Ref<Self>,
+        lists: Vec<(String, Bytes)>,
+    ) -> Result<Promise<Part<Resolved>>> {
         let (hub, bank) = called(this).await?;
-        lists::resolve_all(this, hub, bank, lists).await
-    }
-
-    async fn resolving(this: Ref<Self>, asking: Asking) -> Result<Part<Resolved>> {
-        Ok(asking.next_part(this.read(|it| it.hub)).await)
+        aliases::resolve_all(hub, &bank, &lists)
     }
 
     /// Fails as a transfer to that ledger would, before it came to the escrow.

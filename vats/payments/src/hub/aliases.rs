@@ -1,0 +1,161 @@
+//! Passing banks' lists of aliases to the banks that have them. All that come in one commit group are a *round*, which sends each
+//! of those banks one message. So the busier the hub is, the less each alias costs it.
+
+use vatkeep_sdk::{declare_items, prelude::*};
+
+use super::{Hub, check_member, counter, not_admitted};
+use crate::{
+    PATIENCE,
+    bank::CounterCalls,
+    for_now, heard, is_lasting,
+    messages::Resolved,
+    ms_since,
+    parts::{MOST_LISTED, Part, pack, unpack},
+};
+
+/// The other banks' answers gather for half as long as the first took, and no longer than this, so that the transfers share a list.
+const GATHERING: Duration = Duration::from_millis(20);
+/// Of a round, unless it has one caller. A bank compares that many names in a few milliseconds.
+const MOST_BYTES: usize = 16 << 10;
+const MOST_CALLERS: usize = 32;
+const MOST_CALLERS_BYTES: usize = 64 << 10;
+
+#[record(compact)]
+#[derive(Clone)]
+struct Caller {
+    address: String,
+    name: String,
+    /// Its lists, packed, until they have left.
+    lists: Bytes,
+    /// How many of them have yet to be answered.
+    open: u8,
+    next: Resolver<Part<Resolved>>,
+}
+
+/// A message to a bank, and for each of its lists the caller and the place among that one's.
+#[record(compact)]
+#[derive(Clone)]
+struct Asked {
+    bank: String,
+    answer: Promise<Vec<Vec<Option<u64>>>>,
+    lists: Bytes,
+}
+
+#[object(name = "AliasRound", compact)]
+pub struct Round {
+    hub: Ref<Hub>,
+    callers: Vec<Caller>,
+}
+
+pub(super) fn resolve_all(
+    hub: Ref<Hub>,
+    address: &str,
+    lists: &[(String, Bytes)],
+) -> Result<Promise<Part<Resolved>>> {
+    let (open, lists) = (lists.len(), pack(lists));
+    ensure!(
+        (1..=MOST_LISTED).contains(&open) && lists.len() <= MOST_CALLERS_BYTES,
+        "that is no list of aliases"
+    );
+    declare_items(open);
+    hub.update(|it| {
+        let name = it.names.get(address).ok_or_else(|| not_admitted(address))?;
+        let (answer, next) = Promise::open_until(Time::NEVER);
+        let caller =
+            Caller { address: address.to_owned(), name, lists: lists.clone(), open: open as u8, next };
+        let join = |Round { callers, .. }: &mut Round| {
+            let bytes: usize = callers.iter().map(|it| it.lists.len()).sum();
+            let has_room = callers.len() < MOST_CALLERS && bytes + lists.len() <= MOST_BYTES;
+            callers.extend(has_room.then(|| caller.clone()));
+            has_room
+        };
+        if !it.alias_round.is_some_and(|round| round.update(join)) {
+            it.alias_round.insert(Ref::new(Round { hub, callers: vec![caller] })).wake_at_group_end();
+        }
+        Ok(answer)
+    })
+}
+
+#[methods]
+impl Round {
+    #[on_group_end]
+    async fn ask_banks(this: Ref<Self>) {
+        let (callers, asked) = this.update(|round| round.send(this));
+        tail!(Self::await_banks(this, callers, asked, Moment::now()))
+    }
+
+    async fn await_banks(this: Ref<Self>, callers: Vec<Caller>, asked: Vec<Asked>, since: Moment) {
+        let answers = Vec::from_iter(asked.iter().map(|it| it.answer));
+        let is_overdue = asked.is_empty() || timeout_at(since + PATIENCE, first(&answers)).await.is_err();
+        let span = (since.elapsed() / 2).min(GATHERING);
+        if asked.len() > 1 && !is_overdue && span >= Duration::from_millis(1) {
+            _ = timeout(span, join_all(&answers)).await;
+        }
+        let (callers, asked) =
+            this.read(|it| pass_on(it.hub, callers.clone(), asked.clone(), since, is_overdue));
+        if !asked.is_empty() {
+            tail!(Self::await_banks(this, callers, asked, since));
+        }
+    }
+
+    fn send(&mut self, this: Ref<Self>) -> (Vec<Caller>, Vec<Asked>) {
+        self.hub.update(|hub| hub.alias_round.take_if(|it| *it == this));
+        let (mut callers, mut all) = (std::mem::take(&mut self.callers), Vec::new());
+        for (nth, caller) in (0..).zip(&mut callers) {
+            let lists = unpack::<Vec<(String, Bytes)>>(&std::mem::take(&mut caller.lists));
+            all.extend((0..).zip(lists).map(|(place, (bank, list))| (bank, [nth, place], list)));
+        }
+        declare_items(all.len());
+        all.sort_by(|one, other| one.0.cmp(&other.0));
+        let ask = |lists: &[(String, [u8; 2], Bytes)]| {
+            let (bank, aliases) = (lists[0].0.clone(), Vec::from_iter(lists.iter().map(|it| it.2.clone())));
+            let answer = counter(self.hub, &bank).map(|it| it.with_expiry(PATIENCE).resolve_all(aliases));
+            let lists = Vec::from_iter(lists.iter().flat_map(|it| it.1)).into();
+            Asked { bank, answer: answer.unwrap_or_else(Promise::rejected), lists }
+        };
+        (callers, all.chunk_by(|one, other| one.0 == other.0).map(ask).collect())
+    }
+}
+
+/// Gives each caller what has come for it. Returns what is left.
+fn pass_on(
+    hub: Ref<Hub>,
+    mut callers: Vec<Caller>,
+    mut asked: Vec<Asked>,
+    since: Moment,
+    is_overdue: bool,
+) -> (Vec<Caller>, Vec<Asked>) {
+    let (mut parts, waited_ms) = (Vec::from_iter(callers.iter().map(|_| Vec::new())), ms_since(since));
+    asked.retain(|Asked { bank, answer, lists }| {
+        let mut accounts = match answer.settled() {
+            None if !is_overdue => return true,
+            Some(Err(error)) if matches!(error.code(), Some(Code::NoSuchMethod | Code::OutOfFuel)) => {
+                Ok(Vec::new())
+            }
+            answer => heard(bank, answer)
+                .or_else(|error| if is_lasting(&error) { Ok(Vec::new()) } else { Err(error) }),
+        }
+        .map(Vec::into_iter);
+        declare_items(lists.len() / 2);
+        for list in lists.chunks(2) {
+            let end = match &mut accounts {
+                Ok(accounts) => {
+                    accounts.next().map_or(Resolved::Alone, |it| Resolved::Accounts(it, waited_ms))
+                }
+                Err(error) => Resolved::Failed(error.clone()),
+            };
+            parts[usize::from(list[0])].push((list[1], end));
+        }
+        false
+    });
+    for (caller, mut ends) in callers.iter_mut().zip(parts).filter(|it| !it.1.is_empty()) {
+        if let Err(error) = check_member(hub, &caller.address, &caller.name) {
+            ends.iter_mut().for_each(|it| it.1 = Resolved::Failed(for_now("unavailable", error.message())));
+        }
+        caller.open -= ends.len() as u8;
+        let (rest, next) = (caller.open > 0).then(|| Promise::open_until(Time::NEVER)).unzip();
+        caller.next.fulfil(Part { ends, rest });
+        caller.next = next.unwrap_or(caller.next);
+    }
+    (callers, asked)
+}
