@@ -12,6 +12,36 @@ pub struct Part<T> {
     pub rest: Option<Promise<Part<T>>>,
 }
 
+/// Gives a list's answer.
+#[record(compact)]
+pub(crate) struct Outlet<T> {
+    /// How many of its items have yet to end.
+    open: u8,
+    next: Resolver<Part<T>>,
+}
+
+impl<T> Clone for Outlet<T> {
+    fn clone(&self) -> Self {
+        Self { open: self.open, next: self.next }
+    }
+}
+
+impl<T: Data> Outlet<T> {
+    pub fn open(items: usize) -> (Promise<Part<T>>, Self) {
+        let (answer, next) = Promise::open_until(Time::NEVER);
+        (answer, Self { open: items as u8, next })
+    }
+
+    pub fn give(&mut self, ends: Vec<(u8, T)>) {
+        if !ends.is_empty() {
+            self.open -= ends.len() as u8;
+            let (rest, next) = (self.open > 0).then(|| Promise::open_until(Time::NEVER)).unzip();
+            self.next.fulfil(Part { ends, rest });
+            self.next = next.unwrap_or(self.next);
+        }
+    }
+}
+
 /// What is still to come of a list's answer.
 #[record(compact)]
 #[derive(Clone, Copy)]

@@ -10,10 +10,10 @@ use crate::{
     for_now, heard, is_lasting,
     messages::Resolved,
     ms_since,
-    parts::{MOST_LISTED, Part, pack, unpack},
+    parts::{MOST_LISTED, Outlet, Part, pack, unpack},
 };
 
-/// The other banks' answers gather for half as long as the first took, and no longer than this, so that the transfers share a list.
+/// The other banks' answers gather for as long as the first took, and no longer than this, so that the transfers share a list.
 const GATHERING: Duration = Duration::from_millis(20);
 /// Of a round, unless it has one caller. A bank compares that many names in a few milliseconds.
 const MOST_BYTES: usize = 16 << 10;
@@ -27,9 +27,7 @@ struct Caller {
     name: String,
     /// Its lists, packed, until they have left.
     lists: Bytes,
-    /// How many of them have yet to be answered.
-    open: u8,
-    next: Resolver<Part<Resolved>>,
+    outlet: Outlet<Resolved>,
 }
 
 /// A message to a bank, and for each of its lists the caller and the place among that one's.
@@ -42,7 +40,7 @@ struct Asked {
 }
 
 #[object(name = "AliasRound", compact)]
-pub struct Round {
+pub struct AliasRound {
     hub: Ref<Hub>,
     callers: Vec<Caller>,
 }
@@ -60,24 +58,23 @@ pub(super) fn resolve_all(
     declare_items(open);
     hub.update(|it| {
         let name = it.names.get(address).ok_or_else(|| not_admitted(address))?;
-        let (answer, next) = Promise::open_until(Time::NEVER);
-        let caller =
-            Caller { address: address.to_owned(), name, lists: lists.clone(), open: open as u8, next };
-        let join = |Round { callers, .. }: &mut Round| {
+        let (answer, outlet) = Outlet::open(open);
+        let caller = Caller { address: address.to_owned(), name, lists: lists.clone(), outlet };
+        let join = |AliasRound { callers, .. }: &mut AliasRound| {
             let bytes: usize = callers.iter().map(|it| it.lists.len()).sum();
             let has_room = callers.len() < MOST_CALLERS && bytes + lists.len() <= MOST_BYTES;
             callers.extend(has_room.then(|| caller.clone()));
             has_room
         };
         if !it.alias_round.is_some_and(|round| round.update(join)) {
-            it.alias_round.insert(Ref::new(Round { hub, callers: vec![caller] })).wake_at_group_end();
+            it.alias_round.insert(Ref::new(AliasRound { hub, callers: vec![caller] })).wake_at_group_end();
         }
         Ok(answer)
     })
 }
 
 #[methods]
-impl Round {
+impl AliasRound {
     #[on_group_end]
     async fn ask_banks(this: Ref<Self>) {
         let (callers, asked) = this.update(|round| round.send(this));
@@ -87,7 +84,7 @@ impl Round {
     async fn await_banks(this: Ref<Self>, callers: Vec<Caller>, asked: Vec<Asked>, since: Moment) {
         let answers = Vec::from_iter(asked.iter().map(|it| it.answer));
         let is_overdue = asked.is_empty() || timeout_at(since + PATIENCE, first(&answers)).await.is_err();
-        let span = (since.elapsed() / 2).min(GATHERING);
+        let span = since.elapsed().min(GATHERING);
         if asked.len() > 1 && !is_overdue && span >= Duration::from_millis(1) {
             _ = timeout(span, join_all(&answers)).await;
         }
@@ -152,10 +149,7 @@ fn pass_on(
         if let Err(error) = check_member(hub, &caller.address, &caller.name) {
             ends.iter_mut().for_each(|it| it.1 = Resolved::Failed(for_now("unavailable", error.message())));
         }
-        caller.open -= ends.len() as u8;
-        let (rest, next) = (caller.open > 0).then(|| Promise::open_until(Time::NEVER)).unzip();
-        caller.next.fulfil(Part { ends, rest });
-        caller.next = next.unwrap_or(caller.next);
+        caller.outlet.give(ends);
     }
     (callers, asked)
 }

@@ -1,19 +1,21 @@
-//! A bank's list of transfers.
+//! Banks' lists of transfers. All that come in one commit group are a *round*, and go to the escrow as one list.
 //!
 //! The hub does only the usual with a list. It answers any other item as [`End::Alone`], and the bank
 //! sends that by itself. So the hub never begins a transfer out of the order in which its bank's calls came.
 
+use std::mem::replace;
+
 use vatkeep_sdk::{declare_items, prelude::*};
 
 use super::{
-    Hub, Switch, check_member,
+    Hub, check_member,
     transfers::{self, GRACE_MS, Terms, may_have_another_form},
 };
 use crate::{
     PATIENCE, answer,
     messages::{End, Status, Transfer},
     no_answer,
-    parts::{Break, MOST_LISTED, Part, Parts, pack, unpack},
+    parts::{Break, MOST_LISTED, Outlet, Part, Parts, pack, unpack},
     under_way,
 };
 
@@ -21,7 +23,7 @@ const THE_ESCROW: &str = "the escrow";
 
 /// As the escrow takes it.
 #[record]
-struct Listed(String, u64, u8, u64, i64, Option<String>, u64, bool);
+struct Listed(String, (u8, u64), (u8, u64), i64, Option<String>, u64, bool);
 
 /// As the escrow gives it.
 #[record]
@@ -33,13 +35,31 @@ enum Fate {
     Alone,
 }
 
-/// A list that the escrow has.
+/// A bank's list.
 #[record(compact)]
 #[derive(Clone)]
-pub(super) struct Paying {
+struct Caller {
     bank: String,
     transfers: Bytes,
-    /// For each place in the escrow's list, that in the bank's, or [`ANSWERED`].
+    /// The places of its tellers in the round: its own, and then each payee's, or [`NONE`].
+    tellers: Bytes,
+    outlet: Outlet<End>,
+}
+
+#[object(name = "TransferRound", compact)]
+pub struct TransferRound {
+    hub: Ref<Hub>,
+    callers: Vec<Caller>,
+    tellers: Vec<Ref>,
+    /// Once it has left.
+    paying: Option<Paying>,
+}
+
+#[record(compact)]
+#[derive(Clone)]
+struct Paying {
+    callers: Vec<Caller>,
+    /// For each place in the escrow's list, its caller and its place in that one's. The first is [`NONE`] once it is answered.
     places: Bytes,
     parts: Parts,
     left: (Time, Moment),
@@ -47,12 +67,16 @@ pub(super) struct Paying {
     until: Moment,
 }
 
-const ANSWERED: u8 = u8::MAX;
+const NONE: u8 = u8::MAX;
+/// Of a round. Each that joins it writes it again.
+const MOST_CALLERS: usize = 32;
+/// More than any transfer has that an escrow would take.
+const MOST_BYTES_EACH: usize = 512;
 
 /// A transfer that its list waits for no longer.
 #[record(compact)]
 #[derive(Clone)]
-pub(super) struct Straggler {
+struct Straggler {
     bank: String,
     transfer: Transfer,
     is_void: bool,
@@ -60,86 +84,137 @@ pub(super) struct Straggler {
     answer: Option<(Promise<Status>, Moment)>,
 }
 
-#[record]
-#[derive(Clone)]
-enum Job {
-    Paying(Paying, Resolver<Part<End>>),
-    Straggler(Straggler, Resolver<Status>),
-}
-
-/// It gives what a list's own call could not wait for. It is begun by a wake-up, which backpressure cannot refuse.
+/// It is begun by a wake-up, which backpressure cannot refuse.
 #[object(name = "Relay", compact)]
 pub struct Relay {
     hub: Ref<Hub>,
-    job: Job,
+    straggler: Straggler,
+    end: Resolver<Status>,
 }
 
 #[methods]
 impl Relay {
     #[on_group_end]
     async fn relay(this: Ref<Self>) {
-        let (hub, job) = this.read(|it| (it.hub, it.job.clone()));
-        match job {
-            Job::Paying(paying, next) => next.fulfil(paying.next_part(hub).await),
-            Job::Straggler(straggler, end) => match straggler.end(hub).await {
-                Ok(status) => end.fulfil(status),
-                Err(error) => end.reject(error),
-            },
+        let (hub, straggler, end) = this.read(|it| (it.hub, it.straggler.clone(), it.end));
+        match straggler.end(hub).await {
+            Ok(status) => end.fulfil(status),
+            Err(error) => end.reject(error),
         };
     }
 }
 
-fn leave<T>(hub: Ref<Hub>, job: impl FnOnce(Resolver<T>) -> Job) -> Promise<T> {
-    let (promise, resolver) = Promise::open_until(Time::NEVER);
-    Ref::new(Relay { hub, job: job(resolver) }).wake_at_group_end();
-    promise
-}
-
-#[tails]
 pub(super) async fn transfer_all(
-    switch: Ref<Switch>,
     hub: Ref<Hub>,
-    bank: String,
-    transfers: Vec<Transfer>,
-) -> Result<Part<End>> {
-    ensure!(transfers.len() <= MOST_LISTED, "a list has at most {MOST_LISTED} transfers");
+    bank: &str,
+    transfers: &[Transfer],
+) -> Result<Promise<Part<End>>> {
+    ensure!((1..=MOST_LISTED).contains(&transfers.len()), "a list has 1 to {MOST_LISTED} transfers");
     declare_items(transfers.len());
-    let (escrow, own) = transfers::escrow_and_name(hub, &bank)?;
+    let (escrow, own) = transfers::escrow_and_name(hub, bank)?;
     let mut names = Vec::from_iter(transfers.iter().map(|it| &*it.payee.ledger).chain([&*own]));
     names.sort_unstable();
     names.dedup();
-    let known = transfers::home_tellers(hub, escrow, &names).await;
+    let (known, has_waited) = transfers::home_tellers(hub, escrow, &names).await;
     let teller_of = |name: &str| known[names.binary_search(&name).expect("it is among them")];
-    let payer = teller_of(&own).filter(|_| check_member(hub, &bank, &own).is_ok());
+    let payer = teller_of(&own).filter(|_| check_member(hub, bank, &own).is_ok());
+    let tellers =
+        Vec::from_iter([payer].into_iter().chain(transfers.iter().map(|it| teller_of(&it.payee.ledger))));
+    let (count, transfers) = (transfers.len(), pack(transfers));
+    // It shares its round's rows and its message with other banks' lists.
+    ensure!(transfers.len() <= count * MOST_BYTES_EACH, "that list's texts are too long");
+    let (answer, outlet) = Outlet::open(count);
+    let caller = Caller { bank: bank.to_owned(), transfers, tellers: Bytes::new(), outlet };
+    let join = |round: Ref<TransferRound>| round.update(|it| it.join(&caller, &tellers));
+    if !hub.read(|hub| hub.transfer_round).is_some_and(join) {
+        flush(hub);
+        let round = Ref::new(TransferRound { hub, callers: Vec::new(), tellers: Vec::new(), paying: None });
+        hub.update(|hub| hub.transfer_round = Some(round));
+        join(round);
+        round.wake_at_group_end();
+    }
+    // A later call may have looked for it meanwhile, and be about to ask the escrow.
+    if has_waited {
+        flush(hub);
+    }
+    Ok(answer)
+}
 
-    let (left, mut soonest_ms) = ((now(), Moment::now()), u64::MAX);
-    let (mut tellers, mut places) = (Vec::from_iter(payer), Vec::with_capacity(transfers.len()));
-    let (mut list, mut ends) = (Vec::with_capacity(transfers.len()), Vec::new());
-    for (place, transfer) in (0..).zip(&transfers) {
-        let terms = Terms::of(transfer, transfer.time_to_pay(left.0));
-        let payee = if terms.is_void { payer } else { payer.and(teller_of(&transfer.payee.ledger)) };
-        let Some(payee) = payee.filter(|_| transfer.amount > 0) else {
-            ends.push((place, End::Alone));
-            continue;
+/// Sends the lists that have gathered, so that nothing which came later overtakes them.
+pub(super) fn flush(hub: Ref<Hub>) {
+    hub.read(|hub| hub.transfer_round).inspect(|round| round.update(TransferRound::send));
+}
+
+#[methods]
+impl TransferRound {
+    #[on_group_end]
+    async fn ask_escrow(this: Ref<Self>) {
+        let paying = this.update(|round| {
+            round.send();
+            round.paying.take()
+        });
+        if let Some(paying) = paying {
+            tail!(Self::await_escrow(this, paying));
+        }
+    }
+
+    async fn await_escrow(this: Ref<Self>, paying: Paying) {
+        let is_overdue = timeout_at(paying.until, paying.parts.next).await.is_err();
+        if let Some(paying) = this.read(|it| paying.clone().pass_on(it.hub, is_overdue)) {
+            tail!(Self::await_escrow(this, paying));
+        }
+    }
+
+    /// Returns false if it has no room.
+    fn join(&mut self, caller: &Caller, tellers: &[Option<Ref>]) -> bool {
+        let count: usize = self.callers.iter().map(|it| it.tellers.len() - 1).sum();
+        if self.callers.len() == MOST_CALLERS || count + tellers.len() - 1 > MOST_LISTED {
+            return false;
+        }
+        let mut place_of = |teller: Ref| {
+            let place = self.tellers.iter().position(|it| *it == teller).unwrap_or(self.tellers.len());
+            self.tellers.extend((place == self.tellers.len()).then_some(teller));
+            place as u8
         };
-        let nth = tellers.iter().position(|it| *it == payee).unwrap_or(tellers.len());
-        tellers.extend((nth == tellers.len()).then_some(payee));
-        let Terms { account, amount, reference, timeout_ms, may_wait, .. } = terms;
-        let (id, payer) = (transfer.id.clone(), transfer.account);
-        list.push(Listed(id, payer, nth as u8, account, amount, reference, timeout_ms, may_wait));
-        places.push(place);
-        soonest_ms = soonest_ms.min(timeout_ms);
+        let tellers = Vec::from_iter(tellers.iter().map(|it| it.map_or(NONE, &mut place_of))).into();
+        self.callers.push(Caller { tellers, ..caller.clone() });
+        true
     }
-    if list.is_empty() {
-        return Ok(Part { ends, rest: None });
+
+    fn send(&mut self) {
+        let mut callers = std::mem::take(&mut self.callers);
+        if callers.is_empty() {
+            return;
+        }
+        let escrow = self.hub.update(|hub| {
+            hub.transfer_round = None;
+            hub.place.party
+        });
+        let (left, mut soonest_ms, mut list, mut places) =
+            ((now(), Moment::now()), u64::MAX, Vec::new(), Vec::new());
+        for (nth, Caller { transfers, tellers, outlet, .. }) in (0..).zip(&mut callers) {
+            let (own, mut alone) = (tellers[0], Vec::new());
+            for (place, transfer) in (0..).zip(unpack::<Vec<Transfer>>(transfers)) {
+                let Terms { is_void, account, amount, reference, timeout_ms, may_wait } =
+                    Terms::of(&transfer, transfer.time_to_pay(left.0));
+                let teller = if is_void { own } else { tellers[1 + usize::from(place)] };
+                if own == NONE || teller == NONE || transfer.amount <= 0 {
+                    alone.push((place, End::Alone));
+                    continue;
+                }
+                let (payer, payee) = ((own, transfer.account), (teller, account));
+                list.push(Listed(transfer.id, payer, payee, amount, reference, timeout_ms, may_wait));
+                places.extend([nth, place]);
+                soonest_ms = soonest_ms.min(timeout_ms);
+            }
+            outlet.give(alone);
+        }
+        declare_items(list.len());
+        self.paying = (!list.is_empty()).then(|| {
+            let parts = Parts::of::<Fate>(escrow.call("pay_all", (std::mem::take(&mut self.tellers), list)));
+            Paying { callers, places: places.into(), parts, left, until: due(left.1, soonest_ms) }
+        });
     }
-    let (parts, until) =
-        (Parts::of::<Fate>(escrow.call("pay_all", (tellers, list))), due(left.1, soonest_ms));
-    let paying = Paying { bank, transfers: pack(&transfers), places: places.into(), parts, left, until };
-    if ends.is_empty() {
-        tail!(Switch::transferring(switch, paying));
-    }
-    Ok(Part { ends, rest: Some(leave(hub, |next| Job::Paying(paying, next))) })
 }
 
 fn due(left: Moment, timeout_ms: u64) -> Moment {
@@ -147,33 +222,41 @@ fn due(left: Moment, timeout_ms: u64) -> Moment {
 }
 
 impl Paying {
-    pub async fn next_part(mut self, hub: Ref<Hub>) -> Part<End> {
-        let is_overdue = timeout_at(self.until, self.parts.next).await.is_err();
+    /// Gives each caller what has come for it. Returns what is left.
+    fn pass_on(mut self, hub: Ref<Hub>, is_overdue: bool) -> Option<Self> {
         let (fates, end) = self.parts.take::<Fate>();
         declare_items(fates.len());
-        let (mut ends, mut transfers) = (Vec::with_capacity(fates.len()), None);
-        let mut straggler = |place: u8, answer: Option<Promise<Status>>| {
-            let transfers = transfers.get_or_insert_with(|| unpack::<Vec<Transfer>>(&self.transfers));
-            let transfer = transfers[usize::from(place)].clone();
+        let mut ends = Vec::from_iter(self.callers.iter().map(|_| Vec::new()));
+        let mut lists = vec![None; self.callers.len()];
+        let mut straggler = |[nth, place]: [u8; 2], answer: Option<Promise<Status>>| {
+            let Caller { bank, transfers, .. } = &self.callers[usize::from(nth)];
+            let list = lists[usize::from(nth)].get_or_insert_with(|| unpack::<Vec<Transfer>>(transfers));
+            let transfer = list[usize::from(place)].clone();
             let Terms { is_void, timeout_ms, .. } = Terms::of(&transfer, transfer.time_to_pay(self.left.0));
             let due = due(self.left.1, timeout_ms);
-            (Straggler { bank: self.bank.clone(), transfer, is_void, answer: answer.zip(Some(due)) }, due)
+            (Straggler { bank: bank.clone(), transfer, is_void, answer: answer.zip(Some(due)) }, due)
         };
-        let later = |straggler| End::Later(leave(hub, |end| Job::Straggler(straggler, end)));
-        for (nth, fate) in fates {
-            let place = std::mem::replace(&mut self.places[usize::from(nth)], ANSWERED);
+        let later = |straggler| {
+            let (promise, end) = Promise::open_until(Time::NEVER);
+            Ref::new(Relay { hub, straggler, end }).wake_at_group_end();
+            End::Later(promise)
+        };
+        let mut give =
+            |[nth, place]: &mut [u8; 2], end| ends[usize::from(replace(nth, NONE))].push((*place, end));
+        let places = self.places.as_chunks_mut::<2>().0;
+        for (place, fate) in fates {
+            let Some(place) = places.get_mut(usize::from(place)).filter(|it| it[0] != NONE) else { continue };
             let end = match fate {
-                _ if place == ANSWERED => continue,
                 Fate::Paid => End::Paid,
                 Fate::Alone => End::Alone,
-                Fate::Answered(status) => straggler(place, None).0.read(Ok(status)),
-                Fate::Failed(error) => straggler(place, None).0.read(Err(error)),
-                Fate::Later(answer) => later(straggler(place, Some(answer)).0),
+                Fate::Answered(status) => straggler(*place, None).0.read(Ok(status)),
+                Fate::Failed(error) => straggler(*place, None).0.read(Err(error)),
+                Fate::Later(answer) => later(straggler(*place, Some(answer)).0),
             };
-            ends.push((place, end));
+            give(place, end);
         }
         let (now, mut until) = (Moment::now(), None);
-        for place in self.places.iter_mut().filter(|it| **it != ANSWERED && (is_overdue || end.is_some())) {
+        for place in places.iter_mut().filter(|it| it[0] != NONE && (is_overdue || end.is_some())) {
             let end = match &end {
                 Some(Break::Call(error)) if error.code() == Some(Code::NoSuchMethod) => End::Alone,
                 Some(Break::Call(error) | Break::Later(error)) => End::Failed(no_answer(THE_ESCROW, error)),
@@ -185,11 +268,12 @@ impl Paying {
                     }
                 },
             };
-            ends.push((std::mem::replace(place, ANSWERED), end));
+            give(place, end);
         }
+        let has_more = places.iter().any(|it| it[0] != NONE);
+        self.callers.iter_mut().zip(ends).for_each(|(caller, ends)| caller.outlet.give(ends));
         self.until = until.unwrap_or(self.until);
-        let has_more = self.places.iter().any(|it| *it != ANSWERED);
-        Part { ends, rest: has_more.then(|| leave(hub, |next| Job::Paying(self, next))) }
+        has_more.then_some(self)
     }
 }
 

@@ -10,8 +10,8 @@ mod scheme;
 mod transfers;
 mod windows;
 
-use aliases::Round;
-use lists::{Paying, Relay};
+use aliases::AliasRound;
+use lists::{Relay, TransferRound};
 pub(crate) use moves::CONNECTING;
 pub(crate) use scheme::MOST_HUBS;
 use scheme::Peer;
@@ -30,7 +30,7 @@ use crate::{
     refusal,
 };
 
-vat!(Hub, HubReader, Peer, Relay, Round, Switch, Windows);
+vat!(Hub, AliasRound, HubReader, Peer, Relay, Switch, TransferRound, Windows);
 
 pub(crate) const GRANT: &str = "hub";
 /// It is a part of a request's settlement ID.
@@ -62,9 +62,11 @@ pub struct Hub {
     offset: Option<u64>,
     #[serde(default, rename = "admits_members")]
     admits_members: bool,
-    /// The one that has yet to leave.
+    /// Those that have yet to leave.
     #[serde(default, rename = "alias_round")]
-    alias_round: Option<Ref<Round>>,
+    alias_round: Option<Ref<AliasRound>>,
+    #[serde(default, rename = "transfer_round")]
+    transfer_round: Option<Ref<TransferRound>>,
     /// After a trap, the next round waits until then.
     #[serde(default, rename = "pause")]
     pause: Option<Moment>,
@@ -157,6 +159,7 @@ impl Vat for Hub {
             offset: None,
             admits_members: false,
             alias_round: None,
+            transfer_round: None,
             pause: None,
         });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
@@ -411,13 +414,9 @@ impl Switch {
     }
 
     /// They come to the escrow in this order.
-    pub async fn transfer_all(this: Ref<Self>, transfers: Vec<Transfer>) -> Result<Part<End>> {
+    pub async fn transfer_all(this: Ref<Self>, transfers: Vec<Transfer>) -> Result<Promise<Part<End>>> {
         let (hub, bank) = called(this).await?;
-        lists::transfer_all(this, hub, bank, transfers).await
-    }
-
-    async fn transferring(this: Ref<Self>, paying: Paying) -> Result<Part<End>> {
-        Ok(paying.next_part(this.read(|it| it.hub)).await)
+        lists::transfer_all(hub, &bank, &transfers).await
     }
 
     /// Passes each packed list of aliases to the bank that it names.

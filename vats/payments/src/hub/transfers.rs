@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Hub, check_member, not_admitted};
+use super::{Hub, check_member, lists, not_admitted};
 use crate::{
     PATIENCE, Page, Refusal, answer,
     bank::IdState,
@@ -98,15 +98,15 @@ async fn teller(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
     Ok(teller)
 }
 
-/// The same for each of these ledgers, if it has one. It waits for the escrow once at most.
-pub(super) async fn home_tellers(hub: Ref<Hub>, escrow: Ref, ledgers: &[&str]) -> Vec<Option<Ref>> {
+/// The same for each of these ledgers, if it has one, and whether it has waited for the escrow. It does so once at most.
+pub(super) async fn home_tellers(hub: Ref<Hub>, escrow: Ref, ledgers: &[&str]) -> (Vec<Option<Ref>>, bool) {
     let is_name = |it: &str| check_text("a ledger's name", it, 64).is_ok();
     let find = |hub: &Hub, it: &str| is_name(it).then(|| hub.home_tellers.get(it)).flatten();
     let mut tellers = hub.read(|hub| Vec::from_iter(ledgers.iter().map(|it| find(hub, it))));
     let lacking =
         Vec::from_iter((0..ledgers.len()).filter(|it| tellers[*it].is_none() && is_name(ledgers[*it])));
     if lacking.is_empty() {
-        return tellers;
+        return (tellers, false);
     }
     let asked = Vec::from_iter(lacking.iter().map(|it| escrow.call::<Ref>("home_teller", (ledgers[*it],))));
     for (place, teller) in
@@ -115,7 +115,7 @@ pub(super) async fn home_tellers(hub: Ref<Hub>, escrow: Ref, ledgers: &[&str]) -
         tellers[place] =
             teller.ok().inspect(|it| hub.update(|hub| hub.home_tellers.insert(ledgers[place], it)));
     }
-    tellers
+    (tellers, true)
 }
 
 async fn teller_of_all(hub: Ref<Hub>, escrow: Ref, ledger: &str) -> Result<Ref> {
@@ -141,6 +141,7 @@ pub(super) fn escrow_and_name(hub: Ref<Hub>, bank: &str) -> Result<(Ref, String)
 
 /// Returns once the escrow is whole, and has each transfer that came earlier. Those first ask it for two tellers at most.
 async fn let_earlier_arrive(hub: Ref<Hub>) -> Result<()> {
+    lists::flush(hub);
     catch_up(hub).await?;
     catch_up(hub).await
 }
@@ -167,6 +168,7 @@ pub(super) async fn vet(hub: Ref<Hub>, ledger: &str) -> Result<()> {
 /// A bank takes a lasting error to mean that this hub is not paying the ID.
 pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Result<Status> {
     ensure!(transfer.amount > 0, "an amount must be above zero");
+    lists::flush(hub);
     let (escrow, ref own) = escrow_and_name(hub, bank)?;
     let (tellers, within_ms) = match prepare(hub, escrow, bank, own, transfer).await {
         Ok(prepared) => prepared,

@@ -7,10 +7,10 @@ use super::{Escrow, Leg, Settlement, Status, Teller};
 /// A try's seat has one byte for its place.
 const MOST_LISTED: usize = 128;
 
-/// An ID that is its payer's own, and that account; the place of the payee's teller, and its account; the amount and the
+/// An ID that is its payer's own; that payer and the payee, each as the place of a teller and an account; the amount and the
 /// reference; `timeout_ms` and `may_wait`.
 #[record]
-pub struct Listed(String, u64, u8, u64, i64, Option<String>, u64, bool);
+pub struct Listed(String, (u8, u64), (u8, u64), i64, Option<String>, u64, bool);
 
 /// What has become of some of a list's payments, by their places, and the promise of more.
 #[record]
@@ -38,15 +38,15 @@ impl Escrow {
         list: Vec<Listed>,
     ) -> Result<Eventual<Fates>> {
         ensure!(list.len() <= MOST_LISTED, "a list has at most {MOST_LISTED} payments");
-        let is_sound = |it: &Listed| usize::from(it.2) < tellers.len() && it.4 > 0;
-        ensure!(list.iter().all(is_sound), "each payment needs a teller, and an amount above zero");
+        let is_sound = |it: &Listed| usize::from(it.1.0.max(it.2.0)) < tellers.len() && it.3 > 0;
+        ensure!(list.iter().all(is_sound), "each payment needs its tellers, and an amount above zero");
         declare_items(list.len());
         let settlements = (0..).zip(list).map(|(place, listed)| {
-            let Listed(id, payer, teller, payee, amount, reference, timeout_ms, may_wait) = listed;
-            let legs = vec![
-                Leg::new(tellers[0], payer, -amount),
-                Leg::new(tellers[usize::from(teller)], payee, amount),
-            ];
+            let Listed(id, payer, payee, amount, reference, timeout_ms, may_wait) = listed;
+            let leg = |(teller, account): (u8, u64), amount| {
+                Leg::new(tellers[usize::from(teller)], account, amount)
+            };
+            let legs = vec![leg(payer, -amount), leg(payee, amount)];
             let (timeout_ms, plain) = (Some(timeout_ms), Settlement::new(id, legs));
             (place, Settlement { timeout_ms, reference, may_wait, id_per_payer: true, ..plain }, ())
         });

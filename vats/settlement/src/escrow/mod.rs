@@ -235,7 +235,7 @@ impl Escrow {
         self.begin_many(this, &batch, true, |_, ()| true);
     }
 
-    /// For a hub: up to 128 payments from the first teller's ledger, each as `settle` would make it, and in this order.
+    /// For a hub: up to 128 payments, each as `settle` would make it, and in this order.
     pub fn pay_all(
         &mut self,
         this: Ref<Self>,
