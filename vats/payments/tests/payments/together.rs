@@ -1,6 +1,6 @@
 //! Payments that come together share rows and messages, and still end each by itself.
 
-use vatkeep_testkit::Pending;
+use vatkeep_testkit::{Pending, admin::Command};
 
 use crate::*;
 
@@ -201,4 +201,50 @@ fn a_prune_deletes_those_that_ended_before_its_time_and_no_other() {
     );
     scheme.prune_bank(0);
     assert_eq!(shown("late"), "error: refunded_before");
+}
+
+#[test]
+fn a_cancellation_does_not_overtake_its_payments_list_at_the_hub() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "first", "bo@south", 1);
+    // Both then come to the hub in one commit group.
+    world.cut(scheme.centre.kernel, scheme.kernels[0]);
+    let answers = [scheme.banks[0].pay(order_to("x", "south", 1, 5)), scheme.banks[0].cancel(1, "x")];
+    world.run();
+    world.heal();
+    assert_eq!(answers.map(|it| fate(it.wait())), ["committed"; 2]);
+}
+
+#[test]
+fn an_operator_who_cancels_any_call_at_any_step_loses_no_payment() {
+    for (victim, steps) in [NORTH, HUB].into_iter().flat_map(|it| (0..20).map(move |steps| (it, steps))) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let orders = || (0..5).map(|nth| order(&nth.to_string(), ["bo@south", "cy@west"][nth % 2], 1 << nth));
+        let paying = scheme.pay_together(orders().take(if steps % 2 == 0 { 5 } else { 1 }));
+        (0..steps).for_each(|_| _ = world.step());
+        let kernel = scheme.some_kernels(victim)[0];
+        for call in world.suspended_calls(kernel).into_iter().filter(|it| it.vat != "escrow") {
+            _ = world.admin(kernel, Command::CancelCall { id: call.id });
+        }
+        world.advance(A_WHILE);
+        assert!(paying.iter().all(|it| it.poll().is_some()), "{victim}, {steps}");
+        scheme.pay_together(orders()).into_iter().for_each(|it| assert_eq!(fate(it.wait()), "committed"));
+        assert_eq!(scheme.balances(), [OPENING - 31, OPENING + 21, OPENING + 10]);
+    }
+}
+
+#[test]
+fn the_payments_of_several_banks_share_their_cranks() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let to = |bank: usize| format!("{}@{}", HOLDERS[bank % 3].0, NAMES[bank % 3]);
+    (0..3).for_each(|bank| scheme.pay(bank, "first", &to(bank + 1), 1));
+    let cranks = || world.status(scheme.centre.kernel).counters.cranks;
+    let before = cranks();
+    let pay = |nth: usize| scheme.banks[nth % 3].pay(order(&nth.to_string(), &to(nth + 1 + nth / 3 % 2), 1));
+    Vec::from_iter((0..300).map(pay)).into_iter().for_each(|it| assert_eq!(fate(it.wait()), "committed"));
+    assert!(cranks() - before < 150, "{}", cranks() - before);
+    assert_eq!(scheme.balances(), [OPENING; 3]);
 }
