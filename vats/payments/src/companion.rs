@@ -283,7 +283,11 @@ pub(crate) async fn be_informed<C: Companion>(this: Ref<C>) -> Result<()> {
 
 /// Returns once the note is in force, and no restore can undo it.
 pub(crate) async fn note<C: Companion>(this: Ref<C>, note: &C::Note) -> Result<()> {
-    let recorded = write(this.read(|it| it.place().party), random(), note);
+    await_note(this, write(this.read(|it| it.place().party), random(), note)).await
+}
+
+/// The second half of [`note`], with what [`write`] has given.
+pub(crate) async fn await_note<C: Companion>(this: Ref<C>, recorded: Promise<()>) -> Result<()> {
     // A party that waits for its operator's word takes notes, but shows none until then.
     let read = await_reading(this).await;
     recorded.await.map_err(|error| for_now("unavailable", error.message()))?;

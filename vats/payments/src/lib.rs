@@ -59,6 +59,14 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_ID_BYTES: usize = 128;
 const MAX_TEXT_BYTES: usize = 140;
 
+/// A crank that goes through many rows is no hog's, and need not be run again on another thread.
+fn declare_rows(count: usize) {
+    const ROWS_PER_ITEM: usize = 16;
+    if count >= ROWS_PER_ITEM {
+        vatkeep_sdk::declare_items(count / ROWS_PER_ITEM);
+    }
+}
+
 fn refusal(code: &str, message: impl Into<String>) -> Error {
     Error::new(message).with_data(&Refusal { code: code.to_owned(), repeat: false })
 }

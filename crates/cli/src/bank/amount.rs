@@ -63,15 +63,20 @@ impl Money {
         Ok(amount)
     }
 
-    /// It may be zero.
-    pub fn parse_balance(&self, cell: &str) -> Result<i64> {
+    /// With no currency's code or symbol.
+    fn bare(&self, cell: &str) -> String {
         let symbol = Currency::from_code(self.currency()).map(|it| it.symbol().symbol).unwrap_or_default();
         let bare = |text, sign| {
             str::strip_prefix(text, sign).or(str::strip_suffix(text, sign)).unwrap_or(text).trim()
         };
         let text = bare(bare(cell.trim(), self.currency()), &symbol[..]);
         // After a symbol, a mark with no digit before it may end an abbreviation, as in `kr.500`.
-        let text = &if cell.trim().starts_with(['.', ',']) { format!("0{text}") } else { text.to_owned() };
+        if cell.trim().starts_with(['.', ',']) { format!("0{text}") } else { text.to_owned() }
+    }
+
+    /// It may be zero.
+    pub fn parse_balance(&self, cell: &str) -> Result<i64> {
+        let text = &self.bare(cell);
         let reading = |mark: char| digits(text, mark).filter(|_| self.mark.is_none_or(|own| own == mark));
         let (whole, fraction) = match (reading('.'), reading(',')) {
             (Some(one), Some(other)) if one != other => {
@@ -94,9 +99,14 @@ impl Money {
 
     /// Whether either decimal mark that is allowed makes it an amount.
     pub fn may_read(&self, cell: &str) -> bool {
-        ['.', ',']
+        let text = self.bare(cell);
+        // This is asked of each row, and an error is dear.
+        let marks = ['.', ',']
             .into_iter()
-            .any(|mark| Self { mark: self.mark.or(Some(mark)), ..self.clone() }.parse(cell).is_ok())
+            .filter(|mark| digits(&text, *mark).is_some_and(|it| it.1.len() <= self.decimals));
+        marks
+            .map(|mark| self.mark.or(Some(mark)))
+            .any(|mark| Self { mark, ..self.clone() }.parse(cell).is_ok())
     }
 
     pub fn show(&self, amount: i128) -> String {

@@ -8,7 +8,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Bank, Note, OrderKey, THE_HUB, switch, waits};
 use crate::{
-    MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, check_text, companion, for_now,
+    MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, check_text, companion, declare_rows, for_now,
     hub::SwitchCalls,
     messages::{Checked, Likeness, Relayed, Side},
     ms_since,
@@ -75,7 +75,10 @@ impl Row {
 
 /// People type an account number in groups, and an address in either case.
 fn key(alias: &str) -> Result<String> {
-    let key = String::from_iter(alias.split_whitespace()).to_lowercase();
+    let key = match alias.bytes().all(|it| it.is_ascii_graphic()) {
+        true => alias.to_ascii_lowercase(),
+        false => String::from_iter(alias.split_whitespace()).to_lowercase(),
+    };
     check_text("an alias", &key, MAX_TEXT_BYTES).map(|()| key)
 }
 
@@ -160,12 +163,15 @@ impl Bank {
     }
 
     fn set_holder(&mut self, key: &str, holder: Option<&Holder>) {
-        if let Some(former) =
-            self.aliases.remove(key).filter(|it| holder.is_none_or(|holder| holder.0 != it.0))
+        self.note_leaving(key, holder);
+        self.aliases.set_many([(key.to_owned(), holder)]);
+    }
+
+    fn note_leaving(&mut self, key: &str, holder: Option<&Holder>) {
+        if let Some(former) = self.aliases.get(key).filter(|it| holder.is_none_or(|holder| holder.0 != it.0))
         {
             self.former_holders.insert(&(key.to_owned(), former.0), &());
         }
-        holder.inspect(|holder| self.aliases.insert(key, holder));
     }
 
     fn index_spelling(&mut self, key: &str) {
@@ -206,7 +212,21 @@ impl Bank {
         others.chain([plain.to_owned()])
     }
 
-    fn row_of(&self, Alias { alias, account, name, reveal, moved_from }: &Alias) -> Result<Row> {
+    /// Whether any alias has a plainer spelling than its key. At most banks none has, which spares a search for each row of a load.
+    fn has_spellings(&self) -> bool {
+        self.spellings.iter().next().is_some()
+    }
+
+    fn rows_of(&self, aliases: &[Alias]) -> Result<Vec<Row>> {
+        let has_spellings = self.has_spellings();
+        aliases.iter().map(|alias| self.row_of(alias, has_spellings)).collect()
+    }
+
+    fn row_of(
+        &self,
+        Alias { alias, account, name, reveal, moved_from }: &Alias,
+        has_spellings: bool,
+    ) -> Result<Row> {
         check_text("a name", name, MAX_TEXT_BYTES)?;
         let own = key(alias)?;
         let plain = spelling(&own);
@@ -214,7 +234,7 @@ impl Bank {
         let is_meant = |it: &String| *it != own && self.aliases.contains(it) && it.nfc().eq(own.nfc());
         let other = plain
             .as_ref()
-            .filter(|_| !self.aliases.contains(&own))
+            .filter(|plain| (has_spellings || **plain != own) && !self.aliases.contains(&own))
             .and_then(|plain| self.keys_spelt(plain).find(is_meant));
         let key = other.unwrap_or(own);
         let holder = Holder(*account, name.clone(), *reveal);
@@ -229,6 +249,17 @@ impl Bank {
         }
         let with_account = |key: String| self.aliases.get(&key).map(|holder| (key, holder.0));
         keys.into_iter().filter_map(with_account).collect()
+    }
+
+    /// Whether no row has a look-alike, at the bank or among the others, so that none can clash or move.
+    fn are_all_new(&self, rows: &[Row]) -> bool {
+        let mut spellings = Vec::from_iter(rows.iter().map(Row::spelling));
+        spellings.sort_unstable();
+        let keys = rows.iter().flat_map(|row| row.plain.iter().chain([&row.key]));
+        let has_others = |plain: &&str| self.keys_spelt(plain).nth(1).is_some();
+        spellings.is_sorted_by(|one, next| one != next)
+            && self.aliases.get_many(keys).iter().all(Option::is_none)
+            && !(self.has_spellings() && spellings.iter().any(has_others))
     }
 
     /// Says why a load must be refused, if it would let one alias lead to two accounts, or move one unasked.
@@ -261,6 +292,10 @@ impl Bank {
 
     /// A load is judged at its place in the log, so one of two that race is refused, and the same one after a restore.
     pub(super) fn take_load(&mut self, load: u64, rows: &[Row]) {
+        declare_rows(rows.len());
+        if self.are_all_new(rows) {
+            return rows.iter().for_each(|row| self.add_alias(row));
+        }
         if let Some(clash) = self.find_clash(rows) {
             return self.refused_loads.insert(&load, &clash);
         }
@@ -273,11 +308,16 @@ impl Bank {
             moving.extend(others.map(|(key, _)| (key, &row.holder)));
         }
         moving.iter().for_each(|(key, holder)| self.set_holder(key, Some(holder)));
-        for Row { key, plain, holder, .. } in rows {
-            self.set_holder(key, Some(holder));
-            if let Some(plain) = plain {
-                self.spellings.insert(&(plain.clone(), key.clone()), &());
-            }
+        for row in rows {
+            self.note_leaving(&row.key, Some(&row.holder));
+            self.add_alias(row);
+        }
+    }
+
+    fn add_alias(&mut self, Row { key, plain, holder, .. }: &Row) {
+        self.aliases.insert(key, holder);
+        if let Some(plain) = plain {
+            self.spellings.insert(&(plain.clone(), key.clone()), &());
         }
     }
 
@@ -311,23 +351,36 @@ impl Bank {
     }
 }
 
-pub(super) async fn load(bank: Ref<Bank>, aliases: &[Alias]) -> Result<()> {
+/// Sends a load to the log. Returns its number, and the log's answer.
+pub(super) async fn begin_load(bank: Ref<Bank>, aliases: &[Alias]) -> Result<(u64, Promise<()>)> {
     ensure!(aliases.len() <= MOST_AT_ONCE, "set at most {MOST_AT_ONCE} aliases in one call");
     // A restored ledger with no directory takes changes before it shows any.
     let informed = companion::be_informed(bank).await;
+    let begin = |bank: &Bank, rows: Vec<Row>| {
+        declare_rows(rows.len());
+        if let Some(clash) = (!bank.are_all_new(&rows)).then(|| bank.find_clash(&rows)).flatten() {
+            informed
+                .clone()
+                .map_err(|_| for_now("unavailable", format_args!("by the bank's backup, {clash}")))?;
+            return Err(refusal(TAKEN, clash));
+        }
+        let load = random();
+        Ok((load, companion::write(bank.place.party, random(), &Note::Load(load, rows))))
+    };
+    // Only what is not ASCII is slow to spell.
+    if aliases.iter().filter(|it| !it.alias.is_ascii()).count() <= SLICE_ROWS {
+        return bank.read(|bank| begin(bank, bank.rows_of(aliases)?));
+    }
     let mut rows = Vec::new();
     for slice in aliases.chunks(SLICE_ROWS) {
-        rows.extend(bank.read(|bank| slice.iter().map(|it| bank.row_of(it)).collect::<Result<Vec<_>>>())?);
-        if aliases.len() > SLICE_ROWS {
-            sleep(Duration::ZERO).await;
-        }
+        rows.extend(bank.read(|bank| bank.rows_of(slice))?);
+        sleep(Duration::ZERO).await;
     }
-    if let Some(clash) = bank.read(|bank| bank.find_clash(&rows)) {
-        informed.map_err(|_| for_now("unavailable", format_args!("by the bank's backup, {clash}")))?;
-        return Err(refusal(TAKEN, clash));
-    }
-    let load = random();
-    companion::note(bank, &Note::Load(load, rows)).await?;
+    bank.read(|bank| begin(bank, rows.clone()))
+}
+
+pub(super) async fn end_load(bank: Ref<Bank>, load: u64, recorded: Promise<()>) -> Result<()> {
+    companion::await_note(bank, recorded).await?;
     bank.read(|bank| bank.refused_loads.get(&load)).map_or(Ok(()), |clash| Err(refusal(TAKEN, clash)))
 }
 

@@ -456,7 +456,12 @@ impl Bank {
 
     /// Sets all or none. An alias that leads to another account moves only if its row names that.
     pub async fn set_aliases(this: Ref<Self>, aliases: Vec<Alias>) -> Result<()> {
-        aliases::load(this, &aliases).await
+        let (load, recorded) = aliases::begin_load(this, &aliases).await?;
+        tail!(Self::end_load(this, load, recorded))
+    }
+
+    async fn end_load(this: Ref<Self>, load: u64, recorded: Promise<()>) -> Result<()> {
+        aliases::end_load(this, load, recorded).await
     }
 
     pub async fn remove_aliases(this: Ref<Self>, aliases: Vec<String>) -> Result<()> {
