@@ -7,7 +7,7 @@
 use vatkeep_sdk::{
     Cancelled, Object, Restart,
     prelude::*,
-    serde::{Serialize, de::DeserializeOwned},
+    serde::{Deserialize, Serialize, de::DeserializeOwned},
 };
 
 use crate::{Bell, PATIENCE, Page, SLICE_ROWS, for_now};
@@ -25,16 +25,22 @@ const STALE: Alarm = Alarm::new(
 
 pub(crate) trait Companion: Object {
     type Note: Serialize + DeserializeOwned;
-    type Row: DeserializeOwned + Sync;
     /// The party's method that lists its rows.
     const LISTING: &str;
+    /// The one that a party of version 0.7 has in its place, and a row of that.
+    const EARLIER_LISTING: &str;
+    type EarlierRow: DeserializeOwned + Sync;
 
     fn place(&self) -> &Place;
     fn place_mut(&mut self) -> &mut Place;
     fn take_note(&mut self, this: Ref<Self>, note: Self::Note);
     /// With this ID, the party can be told to drop the note.
     fn see_note(&mut self, _note: &Self::Note, _id: u64) {}
-    fn take_rows(&mut self, rows: &[Self::Row]);
+    fn pack(row: &Self::EarlierRow) -> Vec<u8>;
+    /// If it fails, it has taken none.
+    fn take_rows(&mut self, packed: &[u8]) -> Result<()>;
+    /// Whether it keeps any where version 0.7 does not look.
+    fn has_shelved_rows(&self) -> bool;
     /// The party had pruned its rows up to this one before they were read.
     fn lack_rows(&mut self, through: u64);
     fn has_revoked(&self, reader: u64) -> bool;
@@ -69,6 +75,20 @@ pub(crate) struct Place {
     /// Its party's. A reader's deed names one, which ends if a recovery skips the log that has the revocations.
     #[serde(default, rename = "eras")]
     eras: Vec<u64>,
+    /// Whether the party lacked nothing, as a reading was last served. Open calls of version 0.7 go by the promise's own value,
+    /// which is false once they would miss rows.
+    #[serde(default, rename = "was_whole")]
+    was_whole: bool,
+}
+
+/// A page of the party's rows.
+#[record]
+struct Packed {
+    rows: Bytes,
+    /// It may have left some of them out.
+    count: u64,
+    next: Option<String>,
+    more: bool,
 }
 
 #[record]
@@ -121,6 +141,7 @@ impl Place {
             round: 0,
             traps: None,
             eras: Vec::new(),
+            was_whole: false,
         }
     }
 
@@ -167,10 +188,31 @@ pub(crate) fn is_latest<C: Companion>(this: Ref<C>, round: u64) -> bool {
 
 /// For [`Vat::TAKE_OVER`]: work that no caller waits for never goes on in older code.
 pub(crate) fn take_over(call: Cancelled) -> Result<Option<Restart>> {
-    Ok(["work", "step"].into_iter().find(|it| *it == call.method).map(|method| Restart::new(method, ())))
+    Ok(match call.method {
+        "work" | "work_on" => Some(Restart::new("work", ())),
+        "step" => Some(Restart::new("step", ())),
+        _ => None,
+    })
 }
 
-/// Reads one page.
+pub(crate) fn pack(row: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(row).expect("every list has its length")
+}
+
+/// Each with its bytes.
+pub(crate) fn unpack_rows<'a, R: Deserialize<'a>>(mut packed: &'a [u8]) -> Result<Vec<(R, &'a [u8])>> {
+    let mut rows = Vec::with_capacity(packed.len() / 64);
+    while !packed.is_empty() {
+        let (row, rest) = postcard::take_from_bytes(packed)
+            .map_err(|_| "this code cannot read its party's rows; upgrade the vat")?;
+        rows.push((row, &packed[..packed.len() - rest.len()]));
+        packed = rest;
+    }
+    crate::declare_rows(rows.len());
+    Ok(rows)
+}
+
+/// Reads one page. A call that waits saves all that it has read, so a `tail!` should follow.
 pub(crate) async fn read<C: Companion>(this: Ref<C>, round: u64) -> Reading {
     let history = incarnation();
     let (party, first, cursor, last) = this.update(|it| {
@@ -181,8 +223,19 @@ pub(crate) async fn read<C: Companion>(this: Ref<C>, round: u64) -> Reading {
         (place.party, place.notes, place.cursor.clone(), place.last)
     });
     let notes = party.call::<Notes>("notes", (vatkeep_sdk::address(), first, last));
-    let page = party.call::<Page<C::Row, String>>(C::LISTING, (cursor, SLICE_ROWS));
-    let (notes, page) = join(notes, page).await;
+    let (mut notes, mut page) = join(notes, party.call::<Packed>(C::LISTING, (&cursor,))).await;
+    if page.as_ref().is_err_and(|error| error.code() == Some(Code::NoSuchMethod)) {
+        let asked = party.call::<Notes>("notes", (vatkeep_sdk::address(), first, last));
+        let earlier = party.call::<Page<C::EarlierRow, String>>(C::EARLIER_LISTING, (cursor, SLICE_ROWS));
+        let (again, earlier) = join(asked, earlier).await;
+        let packed = |Page { rows, next, more }: Page<_, _>| Packed {
+            rows: Vec::from_iter(rows.iter().flat_map(C::pack)).into(),
+            count: rows.len() as u64,
+            next,
+            more,
+        };
+        (notes, page) = (again, earlier.map(packed));
+    }
     if history != incarnation() || !is_latest(this, round) {
         return Reading::Behind;
     }
@@ -193,12 +246,7 @@ pub(crate) async fn read<C: Companion>(this: Ref<C>, round: u64) -> Reading {
     })
 }
 
-fn take<C: Companion>(
-    it: &mut C,
-    this: Ref<C>,
-    notes: &Notes,
-    page: &Result<Page<C::Row, String>>,
-) -> Result<Reading> {
+fn take<C: Companion>(it: &mut C, this: Ref<C>, notes: &Notes, page: &Result<Packed>) -> Result<Reading> {
     for note in &notes.notes {
         let (note, rest) = postcard::take_from_bytes(note)
             .map_err(|_| "this code cannot read its notes; upgrade the vat")?;
@@ -218,16 +266,20 @@ fn take<C: Companion>(
         it.lack_rows(notes.pruned);
         return Ok(Reading::Behind);
     }
-    let Page { rows, next, more } = page.as_ref().map_err(Error::clone)?;
-    (place.cursor, place.last) = (next.clone(), place.last + rows.len() as u64);
-    place.served.take_if(|_| !more && may_answer).inspect(|served| _ = served.fulfil(notes.whole));
+    let Packed { rows, count, next, more } = page.as_ref().map_err(Error::clone)?;
     if !rows.is_empty() {
-        it.take_rows(rows);
+        it.take_rows(rows)?;
+    }
+    let place = it.place_mut();
+    (place.cursor, place.last) = (next.clone(), place.last + count);
+    if let Some(served) = place.served.take_if(|_| !more && may_answer) {
+        place.was_whole = notes.whole;
+        served.fulfil(notes.whole && !it.has_shelved_rows());
     }
     Ok(match () {
         () if *more => Reading::Behind,
         () if !notes.whole => Reading::Unsure,
-        () if rows.is_empty() => Reading::Quiet,
+        () if *count == 0 => Reading::Quiet,
         () => Reading::Busy,
     })
 }
@@ -259,10 +311,11 @@ async fn await_reading<C: Companion>(this: Ref<C>) -> Result<bool> {
         place.waiting.take_if(|(promise, _)| promise.settled().is_some());
         place.waiting.get_or_insert_with(|| Promise::open_for(PATIENCE)).0
     });
-    is_whole.await.map_err(|error| match error.code() {
+    let is_whole = is_whole.await.map_err(|error| match error.code() {
         Some(Code::Overdue) => for_now("unavailable", "the vat is still reading older payments"),
         _ => for_now("unavailable", error.message()),
-    })
+    })?;
+    Ok(is_whole || this.read(|it| it.place().was_whole))
 }
 
 /// Waits until it has every row and note that its party has now. It fails if the party may lack some.

@@ -10,6 +10,7 @@ pub mod hub;
 mod messages;
 mod parts;
 pub mod screen;
+mod shelf;
 
 pub use bank::{
     Alias, Bank, BankCalls, BankReader, BankReaderCalls, Hubs, Line, Notice, NoticePage, Order, Payee,

@@ -66,6 +66,24 @@ pub struct Pruned {
     pub done: bool,
 }
 
+/// A page for the vat beside a ledger or an escrow.
+#[record]
+#[derive(Debug)]
+pub struct Packed {
+    pub rows: Bytes,
+    /// How many of the feed's rows it has gone through.
+    pub count: u64,
+    pub next: Cursor,
+    pub more: bool,
+}
+
+impl Packed {
+    /// That vat reads a page in each of its kernel's groups, so a page must hold the legs of a full one.
+    pub(crate) fn has_room(rows: &[u8], legs: u64) -> bool {
+        legs < 4000 && rows.len() < 256 << 10
+    }
+}
+
 /// A row's time, and how far that is behind an earlier row's because the clock was set back. Their sum never falls,
 /// so rows can be searched by it.
 #[record]
@@ -362,6 +380,12 @@ impl Feed {
             }
         }
         Page { rows: shown, next: Some(self.cursor(rows, last)), more: Some(last < self.tip.last) }
+    }
+
+    /// It has gone through the rows after the range's start, up to its end.
+    pub fn packed(&self, rows: &impl Stamps, range: std::ops::Range<u64>, packed: Vec<u8>) -> Packed {
+        let (count, next) = (range.end - range.start, self.cursor(rows, range.end));
+        Packed { rows: packed.into(), count, next, more: range.end < self.tip.last }
     }
 
     /// What to wait for, if no row comes after `start` yet.

@@ -25,7 +25,7 @@ pub use escrow::{
     FileStatus, Filter, ItemOutcome, Label, Leg, LegResolution, Outcome, Payer, Payment, PaymentFile,
     Posting, Settlement, Status, Teller, Unconnected, Witness,
 };
-pub use feed::{Cursor, Parted, Pruned, Source};
+pub use feed::{Cursor, Packed, Parted, Pruned, Source};
 pub use id::{deal_id, deal_name, earlier_deal_name};
 #[doc(hidden)]
 pub use layout::Layout;

@@ -51,7 +51,7 @@ pub fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
     postcard::from_bytes(bytes).expect("this vat packed it")
 }
 
-/// This and the next three write what `append` would.
+/// This and the next five write what `append` would.
 #[inline(always)]
 pub fn put_number(row: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
@@ -77,6 +77,20 @@ pub fn put_bytes(row: &mut Vec<u8>, bytes: &[u8]) {
     if !bytes.is_empty() {
         row.extend_from_slice(bytes);
     }
+}
+
+#[inline(always)]
+pub fn put_option<T>(row: &mut Vec<u8>, value: Option<T>, put: impl FnOnce(&mut Vec<u8>, T)) {
+    row.push(value.is_some().into());
+    if let Some(value) = value {
+        put(row, value);
+    }
+}
+
+#[inline(always)]
+pub fn put_side(row: &mut Vec<u8>, (ledger, account): (&[u8], u64)) {
+    put_bytes(row, ledger);
+    put_number(row, account);
 }
 
 /// A number that is likely to be near the `last`, on either side, which it then replaces.

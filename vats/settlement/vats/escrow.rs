@@ -4,7 +4,7 @@ vatkeep_sdk::routine! {
     reads: [
         status, status_of, evidence, file, file_outcomes, outcomes, settlements, unfinished, name, ledgers, recovery, in_doubt,
         resolutions, drift_of_*, notes,
-        tried_outcomes, split_shares, last_try, currencies, successor_of, name_at
+        tried_outcomes, packed_commits, split_shares, last_try, currencies, successor_of, name_at
     ],
     repeatable: [settle, submit_file],
 }

@@ -2,13 +2,22 @@
 
 mod balances;
 mod misfiled;
+mod paged;
 mod put_back;
+mod taking;
 
 pub(super) use balances::balance_at;
+use paged::Seen;
+pub(super) use taking::Entry;
 use vatkeep_sdk::prelude::*;
 
 use super::{Bank, parse_cursor};
-use crate::{Page, SLICE_ROWS, digest, messages::Side, refusal};
+use crate::{
+    Page, SLICE_ROWS, digest,
+    messages::Side,
+    refusal,
+    shelf::{Shelf, merge},
+};
 
 /// Of one settlement.
 const MOST_LEGS: usize = 1000;
@@ -35,34 +44,6 @@ pub struct Line {
     /// If a restore lost its time, so that `at` is a guess: the earliest and the latest that it can have had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub between: Option<(Time, Time)>,
-}
-
-/// A line as the ledger gives it.
-#[record]
-#[derive(Clone)]
-pub(crate) struct Entry {
-    number: u64,
-    at: Option<Time>,
-    account: u64,
-    amount: i64,
-    balance: Option<i64>,
-    id: Option<String>,
-    pub(super) legs: Option<u32>,
-    escrow: Option<String>,
-    payer: Option<Side>,
-    payee: Option<Side>,
-    reference: Option<String>,
-    between: Option<(Time, Time)>,
-}
-
-impl Entry {
-    /// The line, and the escrow whose names for ledgers it has.
-    pub(super) fn split(&self) -> (Line, Option<&String>) {
-        let Self { number, at, account, amount, balance, id, payer, payee, reference, between, .. } =
-            self.clone();
-        let line = Line { number, at, account, amount, balance, id, payer, payee, reference, between };
-        (line, self.escrow.as_ref())
-    }
 }
 
 #[record]
@@ -137,17 +118,17 @@ struct Place {
 #[object]
 #[derive(Default)]
 pub struct History {
-    /// By account, time and number.
+    /// Those that are [apart](paged), by account, time and number.
     lines: Map<(u64, Time, u64), Line>,
     /// Only version 0.6 wrote this.
     by_id: Map<(String, u64, u64), Time>,
     by_number: Map<u64, (u64, Time)>,
     /// The escrow of each credit, unless version 0.6 read it.
     #[map(name = "escrows")]
-    pub(super) escrows: Map<u64, String>,
-    /// The credits whose settlement had legs enough for a payer in another currency, whom no line shows.
+    escrows: Map<u64, String>,
+    /// The credits that are [wide](Seen::is_wide).
     #[map(name = "wide")]
-    pub(super) wide: Map<u64, ()>,
+    wide: Map<u64, ()>,
     /// By ID, account, [kind](Kind::digest) and number.
     #[map(name = "by_kind")]
     by_kind: Map<((String, u64), u64, u64), Time>,
@@ -169,6 +150,12 @@ pub struct History {
     /// A random mark for each history that has added lines, by its first number.
     #[map(name = "marks")]
     marks: Map<u64, u64>,
+    /// The first number of some lines on the shelf, by the time of the last of them.
+    #[map(name = "spans")]
+    spans: Map<Time, u64>,
+    #[section]
+    #[serde(default, rename = "shelf")]
+    shelf: Shelf,
     latest: Time,
     whole_since: Option<Time>,
     /// No line has come since a gap. The next shows how early that ended.
@@ -182,25 +169,27 @@ pub struct History {
 impl History {}
 
 impl History {
-    pub(super) fn add(&mut self, line: &Line, escrow: Option<&String>, legs: Option<u32>) {
-        if std::mem::replace(&mut self.marked_in, incarnation()) != incarnation() {
-            self.marks.insert(&line.number, &random());
-        }
-        if line.amount > 0 && legs >= Some(4) {
+    pub(super) fn has_shelved_lines(&self) -> bool {
+        self.shelf.has_ever_had_rows()
+    }
+
+    fn add_apart(&mut self, seen: &Seen<'_>) {
+        let line = &seen.line();
+        if seen.is_wide() {
             self.wide.insert(&line.number, &());
         }
-        escrow.filter(|_| line.amount > 0).inspect(|escrow| self.escrows.insert(&line.number, escrow));
+        if let Some(escrow) = seen.escrow.filter(|_| line.amount > 0) {
+            self.escrows.insert(&line.number, &escrow.to_owned());
+        }
         let at = line.at.unwrap_or(self.latest);
         self.latest = self.latest.max(at);
-        self.extend_run(line, at);
+        self.extend_run(line.account, line.number, at, line.balance.is_none());
         if line.balance.is_none() {
             let (since, until) = line.between.unwrap_or((at, at));
             let recovered = balances::Recovered { amount: line.amount, since, until };
             self.recovered.insert(&(line.account, line.number), &recovered);
         }
-        if std::mem::take(&mut self.is_after_gap) {
-            self.whole_since = Some(Time(at.0 + 1));
-        }
+        self.end_gap(at);
         self.lines.insert(&(line.account, at, line.number), line);
         self.by_number.insert(&line.number, &(line.account, at));
         if let Some(id) = line.id.clone().filter(|_| line.amount != 0) {
@@ -208,8 +197,13 @@ impl History {
         }
     }
 
-    fn extend_run(&mut self, line: &Line, at: Time) {
-        let (account, is_recovered) = (line.account, line.balance.is_none());
+    fn end_gap(&mut self, at: Time) {
+        if std::mem::take(&mut self.is_after_gap) {
+            self.whole_since = Some(Time(at.0 + 1));
+        }
+    }
+
+    fn extend_run(&mut self, account: u64, number: u64, at: Time, is_recovered: bool) {
         let has_fallen = || at < self.latest && self.lines_from(account, Time(at.0 + 1), 0).next().is_some();
         let mut run = match self.runs.get(&(account, OPEN)) {
             Some(run) => run,
@@ -217,8 +211,8 @@ impl History {
             None => return,
         };
         if at < run.latest || is_recovered != self.is_recovered(account, run) {
-            self.runs.insert(&(account, line.number), &Run { end: line.number, ..run });
-            (run.first, run.earliest) = (line.number, at);
+            self.runs.insert(&(account, number), &Run { end: number, ..run });
+            (run.first, run.earliest) = (number, at);
         }
         self.runs.insert(&(account, OPEN), &Run { latest: at, ..run });
     }
@@ -241,7 +235,19 @@ impl History {
         }
     }
 
+    /// By time and number.
     fn lines_from(&self, account: u64, time: Time, number: u64) -> impl Iterator<Item = (Time, Line)> {
+        let (apart, paged) = (self.apart_from(account, time, number), self.paged_from(account, time, number));
+        merge(apart, paged, |(time, line)| (*time, line.number))
+    }
+
+    /// The first line from this number on: its number, its account and its time.
+    fn first_from(&self, number: u64) -> Option<(u64, (u64, Time))> {
+        let paged = self.paged_head(number).map(|it| (it.number, (it.account, it.at)));
+        self.by_number.iter_from(&number).next().into_iter().chain(paged).min()
+    }
+
+    fn apart_from(&self, account: u64, time: Time, number: u64) -> impl Iterator<Item = (Time, Line)> {
         let lines = self.lines.iter_from(&(account, time, number));
         lines.map_while(move |((its, time, _), line)| (its == account).then_some((time, line)))
     }
@@ -255,10 +261,10 @@ impl History {
     fn place_of(&self, account: u64, period: Period, after: Option<&str>) -> Result<Place> {
         period.since.map(|since| self.check_kept(since)).transpose()?;
         let (time, number) = after.and_then(|it| it.split('.').next()).map_or(Ok((0, 0)), parse_cursor)?;
-        let first_kept = self.by_number.iter().next().map_or(u64::MAX, |(first, _)| first);
+        let first_kept = self.first_from(0).map_or(u64::MAX, |(first, _)| first);
         if after.is_some_and(|after| {
             after != self.cursor(Time(time), number)
-                || number >= first_kept && self.by_number.get(&number) != Some((account, Time(time)))
+                || number >= first_kept && self.first_from(number) != Some((number, (account, Time(time))))
         }) {
             return Err(refusal(
                 "bad_cursor",
@@ -306,6 +312,7 @@ impl History {
         (found, Some(place))
     }
 
+    /// Of those that are apart, as all are that version 0.6 read.
     pub(super) fn slice_after(&self, number: u64) -> Vec<Line> {
         let keys = self.by_number.iter_after(Some(&number)).take(SLICE_ROWS);
         keys.filter_map(|(number, (account, time))| self.lines.get(&(account, time, number))).collect()
@@ -323,7 +330,7 @@ impl History {
         let lines =
             earlier.chain(later).filter_map(|(time, number)| self.lines.get(&(account, time, number)));
         let is_wanted = |line: &Line| line.amount != 0 && Kind::of(line) == kind || is_any && line.amount > 0;
-        lines.filter(is_wanted).take(MOST_LEGS).collect()
+        lines.chain(self.paged_under(id, account, kind)).filter(is_wanted).take(MOST_LEGS).collect()
     }
 
     pub(super) fn is_from_0_6(&self, line: &Line) -> bool {
@@ -343,9 +350,12 @@ impl History {
 
     /// Returns whether there was nothing to delete.
     pub(super) fn prune(&mut self, before: Time) -> bool {
-        let old = Vec::from_iter(
-            self.by_number.iter().take_while(|(_, (_, time))| *time < before).take(SLICE_ROWS),
-        );
+        let first_apart = self.by_number.iter().next().map_or(u64::MAX, |(number, _)| number);
+        let is_done = self.prune_paged(before, first_apart);
+        let first_paged = self.paged_head(0).map_or(u64::MAX, |it| it.number);
+        let old =
+            self.by_number.iter().take_while(|(number, (_, time))| *time < before && *number < first_paged);
+        let old = Vec::from_iter(old.take(SLICE_ROWS));
         for &(number, (account, time)) in &old {
             self.by_number.remove(&number);
             self.escrows.remove(&number);
@@ -360,7 +370,7 @@ impl History {
             let latest = self.recovered.remove(&(account, number)).map_or(time, |it| it.until);
             self.whole_since = self.whole_since.max(Some(Time(latest.0 + 1)));
         }
-        old.is_empty()
+        is_done && old.is_empty()
     }
 }
 

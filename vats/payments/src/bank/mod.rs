@@ -232,8 +232,9 @@ pub(crate) enum Note {
 
 impl Companion for Bank {
     type Note = Note;
-    type Row = history::Entry;
-    const LISTING: &str = "statement";
+    const LISTING: &str = "packed_statement";
+    const EARLIER_LISTING: &str = "statement";
+    type EarlierRow = history::Entry;
 
     fn place(&self) -> &Place {
         &self.place
@@ -267,25 +268,16 @@ impl Companion for Bank {
         self.file_note(note, id);
     }
 
-    fn take_rows(&mut self, entries: &[history::Entry]) {
-        let lines = Vec::from_iter(entries.iter().map(history::Entry::split));
-        self.history.update(|history| {
-            lines
-                .iter()
-                .zip(entries)
-                .for_each(|((line, escrow), entry)| history.add(line, *escrow, entry.legs))
-        });
-        self.see_rows_paid(lines.iter().map(|(line, escrow)| (line, escrow.map(String::as_str))));
-        for (line, escrow) in &lines {
-            self.see_request_paid(line);
-            self.nudge(line.account);
-            if line.amount < 0 {
-                self.see_order_paid(line);
-            } else if let Some(payer) = line.payer.as_ref().filter(|_| escrow.is_some()) {
-                // The escrow may be gone by the time of a return.
-                _ = self.locate(&payer.ledger, *escrow, line.number);
-            }
-        }
+    fn pack(entry: &history::Entry) -> Vec<u8> {
+        companion::pack(&entry.seen())
+    }
+
+    fn take_rows(&mut self, packed: &[u8]) -> Result<()> {
+        self.take_lines(packed)
+    }
+
+    fn has_shelved_rows(&self) -> bool {
+        self.history.read(History::has_shelved_lines)
     }
 
     fn lack_rows(&mut self, _through: u64) {
@@ -412,7 +404,7 @@ impl Vat for Bank {
 
     fn cancel(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         match call.method {
-            "work" => this.wake_at_group_end(),
+            "work" | "work_on" => this.wake_at_group_end(),
             "step" => call.target.cast::<Errand>().wake_at_group_end(),
             "revive" => call.target.cast::<Reviver>().wake_at_group_end(),
             "serve" => call.target.cast::<Clerk>().wake_at_group_end(),
@@ -694,7 +686,11 @@ impl Bank {
     #[on_group_end]
     async fn work(this: Ref<Self>) {
         let round = this.update(|bank| bank.place.begin_round());
-        let mut reading = companion::read(this, round).await;
+        let reading = companion::read(this, round).await;
+        tail!(Self::work_on(this, round, reading))
+    }
+
+    async fn work_on(this: Ref<Self>, round: u64, mut reading: Reading) {
         if matches!(reading, Reading::Busy | Reading::Quiet) {
             reading = review::go_on(this).await.unwrap_or(reading);
         }

@@ -65,7 +65,7 @@ impl Bank {
     /// The payer's ledger, according to each of the payment's lines.
     fn locate_payer(&mut self, terms: &Return, name: &str) -> Vec<Promise<String>> {
         Vec::from_iter(self.credits(terms).into_iter().map(|line| {
-            let escrow = self.history.read(|history| history.escrows.get(&line.number));
+            let (escrow, _) = self.history.read(|history| history.origin_of(line.number));
             self.locate(name, escrow.as_ref(), line.number)
         }))
     }
@@ -112,7 +112,7 @@ impl Bank {
             None => {}
         }
         ensure!(
-            terms.payer.is_some() || !self.history.read(|history| history.wide.contains(&first.number)),
+            terms.payer.is_some() || !self.history.read(|history| history.origin_of(first.number).1),
             "`{id}` may have been exchanged for another payer; to return it to account {} at {}, give the `payer`",
             payer.account,
             payer.ledger

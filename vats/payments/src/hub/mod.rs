@@ -91,8 +91,9 @@ pub(crate) enum Note {
 
 impl Companion for Hub {
     type Note = Note;
-    type Row = Decided;
-    const LISTING: &str = "tried_outcomes";
+    const LISTING: &str = "packed_commits";
+    const EARLIER_LISTING: &str = "tried_outcomes";
+    type EarlierRow = Decided;
 
     fn place(&self) -> &Place {
         &self.place
@@ -125,8 +126,16 @@ impl Companion for Hub {
         }
     }
 
-    fn take_rows(&mut self, rows: &[Decided]) {
-        self.windows.update(|windows| windows.count(rows));
+    fn pack(outcome: &Decided) -> Vec<u8> {
+        outcome.pack()
+    }
+
+    fn take_rows(&mut self, packed: &[u8]) -> Result<()> {
+        self.windows.update(|windows| windows.count(packed))
+    }
+
+    fn has_shelved_rows(&self) -> bool {
+        self.windows.read(Windows::has_shelved_payments)
     }
 
     fn lack_rows(&mut self, through: u64) {
@@ -186,7 +195,7 @@ impl Vat for Hub {
 
     fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
         match call.method {
-            "work" => this.wake_at_group_end(),
+            "work" | "work_on" => this.wake_at_group_end(),
             method => return Err(crate::cancelled(method)),
         }
         Ok(Reply::new(&()))
@@ -279,15 +288,20 @@ impl Hub {
             sleep_until(at).await;
             return this.wake_at_group_end();
         }
-        if !windows::list_pending(this, round).await {
-            let is_refiling = windows::refiling::go_on(this, round).await;
-            let mut reading = companion::read(this, round).await;
-            if matches!(reading, Reading::Busy | Reading::Quiet) {
-                reading = windows::go_on(this, round).await.unwrap_or(reading);
-            }
-            let is_behind = is_refiling && this.read(|hub| !hub.windows.read(Windows::is_refiled));
-            companion::rest(this, round, if is_behind { Reading::Behind } else { reading }).await;
+        if windows::list_pending(this, round).await {
+            tail!(Self::work_on(this, round, Reading::Behind, false))
         }
+        let is_refiling = windows::refiling::go_on(this, round).await;
+        let reading = companion::read(this, round).await;
+        tail!(Self::work_on(this, round, reading, is_refiling))
+    }
+
+    async fn work_on(this: Ref<Self>, round: u64, mut reading: Reading, is_refiling: bool) {
+        if matches!(reading, Reading::Busy | Reading::Quiet) {
+            reading = windows::go_on(this, round).await.unwrap_or(reading);
+        }
+        let is_behind = is_refiling && this.read(|hub| !hub.windows.read(Windows::is_refiled));
+        companion::rest(this, round, if is_behind { Reading::Behind } else { reading }).await;
         if companion::is_latest(this, round) {
             this.wake_at_group_end();
         }

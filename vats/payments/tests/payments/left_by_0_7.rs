@@ -258,3 +258,25 @@ fn a_window_that_0_7_closed_stands_and_the_next_carries_its_split_off_legs_once_
         assert_eq!(hub.window(Some(1)).wait().unwrap(), closed);
     }
 }
+
+#[test]
+fn an_open_call_of_0_7_is_to_be_repeated_rather_than_miss_what_later_code_has_read() {
+    let mut refused = 0;
+    for steps in 0..12 {
+        let world = sandboxed();
+        let scheme = old_scheme(&world);
+        let (north, hub) = (scheme.banks[0], scheme.centre.hub);
+        ["first", "second"].iter().for_each(|id| scheme.pay(0, id, "bo@south", 1));
+        let ask = || (north.statement(1, None, None, None), hub.window_of("second", None));
+        let (statement, window) = ask();
+        (0..steps).for_each(|_| _ = world.step());
+        upgrade(&scheme, NORTH | HUB);
+        let answers = (statement.wait().map(|it| it.rows.len()).map_err(code), window.wait().map_err(code));
+        assert!([Ok(3), Err("later: unavailable".into())].contains(&answers.0), "{steps}: {answers:?}");
+        assert!([Ok(Some(1)), Err("later: unavailable".into())].contains(&answers.1), "{steps}: {answers:?}");
+        refused += usize::from(answers.0.is_err());
+        let (statement, window) = ask();
+        assert_eq!((statement.wait().unwrap().rows.len(), window.wait()), (3, Ok(Some(1))));
+    }
+    assert!(refused > 0);
+}

@@ -13,6 +13,7 @@ mod races;
 mod requests;
 mod returns;
 mod screening;
+mod shelves;
 mod splits;
 mod together;
 mod traps;

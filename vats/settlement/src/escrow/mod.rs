@@ -10,6 +10,7 @@ mod attempt;
 mod batch;
 mod book;
 mod calls;
+mod commits;
 mod connections;
 mod courier;
 mod crowds;
@@ -499,7 +500,12 @@ impl Escrow {
         self.party().update(Party::unfollow);
     }
 
-    /// For the vat beside it. As `outcomes`, each with its `attempt`, and each leg at the ledger that has its account.
+    /// For the vat beside it. The [commits] among the next outcomes.
+    pub fn packed_commits(&self, after: Option<Cursor>) -> Result<crate::Packed> {
+        self.pack_commits(after.as_ref())
+    }
+
+    /// For that vat, if it runs version 0.7. As `outcomes`, each with its `attempt`, and each leg at the ledger that has its account.
     pub fn tried_outcomes(&self, after: Option<Cursor>, limit: usize) -> Result<Page<Decided, Cursor>> {
         let mut page = self.list_tried(after.as_ref(), limit)?;
         for row in &mut page.rows {

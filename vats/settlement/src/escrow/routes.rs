@@ -133,7 +133,7 @@ impl Routes {
 #[derive(Default)]
 #[serde(transparent)]
 pub(super) struct Splits {
-    has_any: bool,
+    pub has_any: bool,
     #[map(name = "splits")]
     ranges: Map<String, Split>,
 }

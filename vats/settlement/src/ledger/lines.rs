@@ -23,11 +23,11 @@ const PRUNED_AT_ONCE: u64 = APART_WEIGHT * crate::SLICE_ROWS as u64;
 const APART_WEIGHT: u64 = 40;
 
 #[record(compact)]
-struct Run {
+pub(super) struct Run {
     first: u64,
-    at: Stamp,
-    escrow: EscrowNo,
-    connection: ConnectionNo,
+    pub at: Stamp,
+    pub escrow: EscrowNo,
+    pub connection: ConnectionNo,
     /// For each try, its [`Shown`], and then the balance after each of its moves.
     tries: Bytes,
 }
@@ -78,23 +78,38 @@ pub(super) fn changes_of(
 }
 
 impl Run {
-    fn lines_from(&self, from: u64, most: usize) -> Vec<Change> {
+    /// Each with the number of its first line, and the balance after each of its moves.
+    pub fn tries(&self) -> impl Iterator<Item = (u64, Shown<'_>, impl Iterator<Item = i64>)> {
         const OWN: &str = "this vat packed it";
-        let (mut rest, mut number, mut lines) = (Unread(&self.tries), self.first, Vec::new());
-        while !rest.0.is_empty() && lines.len() < most {
-            let shown = rest.shown().expect(OWN);
-            let count = shown.moves.len() as u64;
-            let mut changes =
-                (number + count > from).then(|| changes_of(shown, self.escrow, self.connection));
-            for its in number..number + count {
-                let balance = rest.amount().expect(OWN);
-                let change = changes.as_mut().and_then(Iterator::next).filter(|_| its >= from);
-                lines.extend(change.map(|change| Change { balance, at: self.at, ..change }));
+        let (mut rest, mut next) = (Unread(&self.tries), self.first);
+        std::iter::from_fn(move || {
+            let shown = (!rest.0.is_empty()).then(|| rest.shown().expect(OWN))?;
+            let (first, mut balances) = (next, rest);
+            shown.moves.iter().for_each(|_| _ = rest.amount().expect(OWN));
+            next += shown.moves.len() as u64;
+            Some((first, shown, std::iter::repeat_with(move || balances.amount().expect(OWN))))
+        })
+    }
+
+    fn lines_from(&self, from: u64, most: usize) -> Vec<Change> {
+        let mut lines = Vec::new();
+        for (first, shown, balances) in
+            self.tries().filter(|(first, it, _)| first + it.moves.len() as u64 > from)
+        {
+            let changes = changes_of(shown, self.escrow, self.connection).zip(balances);
+            let wanted = changes.skip(from.saturating_sub(first) as usize);
+            lines.extend(wanted.map(|(change, balance)| Change { balance, at: self.at, ..change }));
+            if lines.len() >= most {
+                break;
             }
-            number += count;
         }
         lines
     }
+}
+
+pub(super) enum Source {
+    Apart(Box<Change>),
+    Run(Run),
 }
 
 /// Reads lines, and remembers the stamp of the last run that it met.
@@ -119,6 +134,12 @@ impl Lines {
 }
 
 impl Reading<'_> {
+    /// For a line that is kept.
+    pub fn source_of(&self, number: u64) -> Source {
+        let apart = self.lines.apart.get(&number).map(|change| Source::Apart(change.into()));
+        apart.unwrap_or_else(|| Source::Run(self.run_of(number).expect("lines have no gaps").1))
+    }
+
     fn run_of(&self, number: u64) -> Option<(u64, Run)> {
         let search = || self.lines.runs.iter_from(&number).next().filter(|(_, run)| run.first <= number);
         // A search costs more, and most runs of a quiet ledger have one line.

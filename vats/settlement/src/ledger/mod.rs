@@ -21,6 +21,7 @@ mod members;
 mod migrate;
 mod offers;
 mod overdue;
+mod packed;
 mod records;
 mod recount;
 mod recovery;
@@ -566,6 +567,11 @@ impl Ledger {
     pub fn notes(&self, address: String, first: u64, read: u64) -> Result<Notes> {
         let state = (self.is_open(), self.feed.pruned());
         party::notes(self, &address, first, read, state)
+    }
+
+    /// For that vat. As `statement`, but [packed].
+    pub fn packed_statement(&self, after: Option<Cursor>) -> Result<crate::Packed> {
+        self.pack_entries(after.as_ref())
     }
 
     /// For that vat, which needs these notes no more.

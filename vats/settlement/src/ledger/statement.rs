@@ -10,7 +10,7 @@ use crate::{
     feed::{self, Row, Stamp},
     id::Id,
     is_default,
-    party::Role,
+    party::{Role, Tie},
 };
 
 #[record(compact)]
@@ -64,6 +64,27 @@ impl Row for Change {
     }
 }
 
+/// Those of the escrows and the connections that a page has met.
+#[derive(Default)]
+pub(super) struct Names(BTreeMap<(EscrowNo, ConnectionNo), (Option<String>, Option<Tie>)>);
+
+impl Names {
+    pub fn of(
+        &mut self,
+        ledger: &Ledger,
+        escrow: EscrowNo,
+        connection: ConnectionNo,
+    ) -> (Option<&String>, Option<&Tie>) {
+        let (name, tie) = self.0.entry((escrow, connection)).or_insert_with(|| {
+            (
+                ledger.connections.escrow_name(escrow),
+                (connection > 0).then(|| ledger.connections.tie_of(connection)),
+            )
+        });
+        (name.as_ref(), tie.as_ref())
+    }
+}
+
 impl Ledger {
     pub(super) fn list_entries(
         &self,
@@ -71,72 +92,66 @@ impl Ledger {
         limit: Option<usize>,
     ) -> Result<Page<Entry, Cursor>> {
         let lines = self.lines.reading();
-        let (start, mut names) = (self.feed.start(&lines, after)?, BTreeMap::new());
+        let (start, mut names) = (self.feed.start(&lines, after)?, Names::default());
         declare_lines(self.feed.last().saturating_sub(start).min(crate::page_rows(limit) as u64));
-        let mut own_names = BTreeMap::new();
-        Ok(self.feed.page_of(
-            &lines,
-            lines.lines_from(start + 1, crate::page_rows(limit)),
-            start,
-            limit,
-            |number, change, rows| {
-                let is_put_back = change.is_put_back();
-                let Change {
-                    account,
-                    amount,
-                    balance,
-                    id,
-                    leg,
-                    legs,
-                    note,
-                    escrow,
-                    at,
-                    connection,
-                    other,
-                    reference,
-                    named,
-                    dated,
-                    recovered,
-                } = change;
-                let may_be_redated = id.is_none() && dated.is_none();
-                let latest =
-                    may_be_redated.then(|| self.party().read(|party| party.latest_date_of(number))).flatten();
-                let between = match recovered {
-                    Some(Recovered::Between(since, until)) => Some((since, until)),
-                    _ => latest.filter(|latest| *latest < at.0).map(|latest| (Time(0), latest)),
-                };
-                let balance = (!is_put_back && between.is_none()).then_some(balance);
-                let dated = dated.or(latest.map(|it| it.min(at.0)));
-                let (at, id) = (dated.or(Some(at.0)).filter(|at| at.0 > 0), id.map(String::from));
-                let escrow =
-                    names.entry(escrow).or_insert_with(|| self.connections.escrow_name(escrow)).clone();
-                let tie = (connection > 0).then(|| {
-                    &*own_names.entry(connection).or_insert_with(|| self.connections.tie_of(connection))
-                });
-                let own =
-                    tie.map(|(_, ledger)| Side { ledger: named.unwrap_or_else(|| ledger.clone()), account });
-                let escrow_address = tie.map(|(address, _)| address.clone());
-                let (payer, payee) = if amount < 0 { (own, other) } else { (other, own) };
-                rows.push(Entry {
-                    number,
-                    at,
-                    between,
-                    account,
-                    amount,
-                    balance,
-                    id,
-                    leg,
-                    legs,
-                    escrow,
-                    escrow_address,
-                    note,
-                    payer,
-                    payee,
-                    reference,
-                });
-                true
-            },
-        ))
+        let following = lines.lines_from(start + 1, crate::page_rows(limit));
+        Ok(self.feed.page_of(&lines, following, start, limit, |number, change, rows| {
+            rows.push(self.entry_of(number, change, &mut names));
+            true
+        }))
+    }
+
+    pub(super) fn entry_of(&self, number: u64, change: Change, names: &mut Names) -> Entry {
+        let is_put_back = change.is_put_back();
+        let Change {
+            account,
+            amount,
+            balance,
+            id,
+            leg,
+            legs,
+            note,
+            escrow,
+            at,
+            connection,
+            other,
+            reference,
+            named,
+            dated,
+            recovered,
+        } = change;
+        let may_be_redated = id.is_none() && dated.is_none();
+        let latest =
+            may_be_redated.then(|| self.party().read(|party| party.latest_date_of(number))).flatten();
+        let between = match recovered {
+            Some(Recovered::Between(since, until)) => Some((since, until)),
+            _ => latest.filter(|latest| *latest < at.0).map(|latest| (Time(0), latest)),
+        };
+        let balance = (!is_put_back && between.is_none()).then_some(balance);
+        let dated = dated.or(latest.map(|it| it.min(at.0)));
+        let (at, id) = (dated.or(Some(at.0)).filter(|at| at.0 > 0), id.map(String::from));
+        let (escrow, tie) = names.of(self, escrow, connection);
+        let escrow = escrow.cloned();
+        let own = tie.map(|(_, ledger)| Side { ledger: named.unwrap_or_else(|| ledger.clone()), account });
+        let escrow_address = tie.map(|(address, _)| address.clone());
+        let (payer, payee) = if amount < 0 { (own, other) } else { (other, own) };
+        Entry {
+            number,
+            at,
+            between,
+            account,
+            amount,
+            balance,
+            id,
+            leg,
+            legs,
+            escrow,
+            escrow_address,
+            note,
+            payer,
+            payee,
+            reference,
+        }
     }
 }
 

@@ -40,7 +40,7 @@ impl History {
             _ => Default::default(),
         };
         let first_marked = self.marks.iter().next().map_or(OPEN, |(first, _)| first);
-        let slice = Vec::from_iter(self.lines_from(account, key.0, key.1).take(SLICE_ROWS));
+        let slice = Vec::from_iter(self.apart_from(account, key.0, key.1).take(SLICE_ROWS));
         for (filed, line) in &slice {
             key = (*filed, line.number + 1);
             if !(first..first_marked).contains(&line.number) {

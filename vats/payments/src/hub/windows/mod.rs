@@ -5,10 +5,13 @@
 //! restored lists its outcomes in a new order, but with their old tries, so the same cuts sort them as before.
 //! A closed window is shown only once the escrow's directory has it.
 
+mod payments;
 pub(super) mod refiling;
 
 use std::collections::BTreeMap;
 
+use payments::Commit;
+pub(super) use payments::Decided;
 use refiling::Refiling;
 use vatkeep_sdk::prelude::*;
 
@@ -19,6 +22,7 @@ use crate::{
     digest, for_now,
     messages::{Outcome, Side},
     refusal,
+    shelf::Shelf,
 };
 
 /// A cut must fit in one note.
@@ -36,21 +40,6 @@ const MISSED: Alarm = Alarm::new(
     "The escrow pruned outcomes that the hub had not read, so this window lacks them. Add them from the back office's copy.",
 );
 
-/// As much of an escrow's outcome as a window needs.
-#[record]
-pub(crate) struct Decided {
-    number: u64,
-    submitted: Option<Time>,
-    #[serde(default)]
-    attempt: Option<u64>,
-    id: String,
-    outcome: Outcome,
-    /// It has none if another escrow had paid it.
-    legs: Vec<Posting>,
-    #[serde(default)]
-    payer: Option<Side>,
-}
-
 /// A settlement's ID, and as text the account whose own that is.
 type Name = (String, String);
 
@@ -60,20 +49,6 @@ fn name(id: &str, payer: Option<&Side>) -> Name {
 
 fn digest_of((id, payer): &Name) -> [u8; DIGEST_BYTES] {
     digest(&format!("{}/{id}{payer}", id.len())).to_be_bytes()
-}
-
-#[record]
-struct Posting {
-    ledger: Label,
-    amount: i64,
-}
-
-/// Before version 0.6, an escrow knew some ledgers only by a number.
-#[record]
-#[serde(untagged)]
-enum Label {
-    Name(String),
-    Number(u64),
 }
 
 #[record]
@@ -124,10 +99,10 @@ struct Cut {
 
 impl Cut {
     /// Only times can be compared if version 0.6 made the cut, or an earlier one the settlement.
-    fn follows(&self, last_try: Option<u64>, row: &Decided) -> bool {
+    fn follows(&self, last_try: Option<u64>, row: &Commit) -> bool {
         let pending = self.pending.as_chunks::<DIGEST_BYTES>().0;
-        row.attempt.zip(last_try).map_or(row.submitted < Some(self.before), |(own, last)| own <= last)
-            && pending.binary_search(&digest_of(&name(&row.id, row.payer.as_ref()))).is_err()
+        row.attempt.zip(last_try).map_or(row.submitted < Some(self.before.0), |(own, last)| own <= last)
+            && pending.binary_search(&digest_of(&name(row.id, row.payer().as_ref()))).is_err()
     }
 }
 
@@ -157,6 +132,7 @@ struct Audit {
 pub struct Windows {
     /// By window and ledger, until that window takes no more.
     sums: Map<(u64, String), i128>,
+    /// These two have the payments that are [apart](payments).
     netted: Map<(u64, String, u64), Netted>,
     placed: Map<Name, u64>,
     cuts: Map<u64, Cut>,
@@ -187,6 +163,9 @@ pub struct Windows {
     audit: Audit,
     #[serde(default, rename = "refiling")]
     refiling: Refiling,
+    #[section]
+    #[serde(default, rename = "shelf")]
+    shelf: Shelf,
 }
 
 #[methods]
@@ -197,39 +176,8 @@ impl Windows {
 }
 
 impl Windows {
-    pub(super) fn count(&mut self, rows: &[Decided]) {
-        let (mut cuts, mut sums) = (BTreeMap::new(), BTreeMap::<_, i128>::new());
-        let mut counts = BTreeMap::<_, u64>::new();
-        for row in rows.iter().filter(|row| row.outcome == Outcome::Committed && !row.legs.is_empty()) {
-            let mut window = self.counting;
-            while cuts
-                .entry(window)
-                .or_insert_with(|| self.cuts.get(&window).map(|cut| (cut, self.last_tries.get(&window))))
-                .as_ref()
-                .is_some_and(|(cut, last_try)| !cut.follows(*last_try, row))
-            {
-                window += 1;
-            }
-            self.placed.insert(&name(&row.id, row.payer.as_ref()), &window);
-            *counts.entry(window).or_default() += 1;
-            let mut amounts = BTreeMap::<_, i128>::new();
-            for Posting { ledger, amount } in &row.legs {
-                let ledger = match ledger {
-                    Label::Name(name) => name.clone(),
-                    Label::Number(number) => format!("#{number}"),
-                };
-                *amounts.entry(ledger).or_default() += i128::from(*amount);
-            }
-            for (ledger, amount) in amounts {
-                self.netted.insert(
-                    &(window, ledger.clone(), row.number),
-                    &Netted { id: row.id.clone(), amount, payer: row.payer.clone() },
-                );
-                *sums.entry((window, ledger)).or_default() += amount;
-            }
-        }
-        counts.iter().for_each(|(window, more)| self.counts.insert(window, &(self.count_of(*window) + more)));
-        sums.into_iter().for_each(|(key, amount)| self.add(&key, amount));
+    pub(super) fn has_shelved_payments(&self) -> bool {
+        self.shelf.has_ever_had_rows()
     }
 
     pub(super) fn last_closed(&self) -> u64 {
@@ -261,7 +209,7 @@ impl Windows {
     }
 
     pub(super) fn begin_after(&mut self, pruned: u64, has_members: bool) {
-        if has_members || self.recorded > 0 || self.placed.iter().next().is_some() {
+        if has_members || self.recorded > 0 || self.has_payments() {
             MISSED.raise(self.recorded + 1);
         }
         self.origin = pruned;
@@ -398,14 +346,10 @@ impl Windows {
 
     pub(super) fn find(&self, id: &str, payer: Option<&Side>) -> Result<Option<u64>> {
         check_text("an ID", id, MAX_ID_BYTES)?;
-        if let Some(Side { ledger, .. }) = payer {
-            check_text("a ledger's name", ledger, 64)?;
-            return self.placed.get(&name(id, payer)).map(|it| self.check_filed(it)).transpose();
-        }
-        let mut all = self.placed.iter_from(&name(id, None)).take_while(|((its, _), _)| its == id);
-        let first = all.next().map(|(_, window)| window);
-        ensure!(all.next().is_none(), "several have paid under that ID; give the `payer`");
-        first.map(|it| self.check_filed(it)).transpose()
+        payer.map(|it| check_text("a ledger's name", &it.ledger, 64)).transpose()?;
+        let window =
+            if payer.is_some() { self.window_named(id, payer) } else { self.window_of_any_payer(id)? };
+        window.map(|it| self.check_filed(it)).transpose()
     }
 
     pub(super) fn payments(
@@ -417,11 +361,7 @@ impl Windows {
     ) -> Result<Page<Netted, u64>> {
         self.check_filed(number)?;
         ensure!(number > self.pruned, "the payments of window {number} have been pruned");
-        let rows = self.netted.iter_after(Some(&(number, ledger.to_owned(), after.unwrap_or(0))));
-        Ok(Page::of(
-            rows.map_while(|(key, row)| ((key.0, &key.1[..]) == (number, ledger)).then_some((key.2, row))),
-            limit,
-        ))
+        Ok(Page::of(self.netted_after(number, ledger, after.unwrap_or(0)), limit))
     }
 
     pub(super) fn prune(&mut self, through: u64) -> Result<bool> {
@@ -432,7 +372,7 @@ impl Windows {
             self.netted.remove(key);
             self.placed.remove(&name(id, payer.as_ref()));
         }
-        Ok(old.len() < SLICE_ROWS)
+        Ok(self.prune_shelved(through) && old.len() < SLICE_ROWS)
     }
 
     /// For a hub that has just read every outcome of an escrow that lacks none.
@@ -475,7 +415,8 @@ impl Windows {
         }
         // A try that was dropped may outlast the one that paid its ID.
         let pending = page.rows.iter().filter(|it| it.outcome == Outcome::Pending);
-        let names = pending.map(|it| name(&it.id, it.payer.as_ref())).filter(|it| !self.placed.contains(it));
+        let unpaid = pending.filter(|it| self.window_named(&it.id, it.payer.as_ref()).is_none());
+        let names = unpaid.map(|it| name(&it.id, it.payer.as_ref()));
         cut.pending.extend(names.flat_map(|it| digest_of(&it)));
         if cut.pending.len() > MOST_PENDING * DIGEST_BYTES {
             self.wanted = self.recorded;

@@ -1,0 +1,88 @@
+//! What a bank does with each new line of its ledger. Most need only be kept, and are never unpacked further.
+
+use std::collections::BTreeSet;
+
+use vatkeep_sdk::prelude::*;
+
+use super::paged::Seen;
+use crate::{
+    bank::{Bank, payrolls::payroll_of, requests},
+    companion::unpack_rows,
+    messages::Side,
+};
+
+/// A line as a ledger of version 0.7 gives it.
+#[record]
+pub(crate) struct Entry {
+    number: u64,
+    at: Option<Time>,
+    account: u64,
+    amount: i64,
+    balance: Option<i64>,
+    id: Option<String>,
+    legs: Option<u32>,
+    escrow: Option<String>,
+    payer: Option<Side>,
+    payee: Option<Side>,
+    reference: Option<String>,
+    between: Option<(Time, Time)>,
+}
+
+impl Entry {
+    pub(in crate::bank) fn seen(&self) -> Seen<'_> {
+        let Self { number, account, amount, balance, legs, .. } = *self;
+        Seen {
+            number,
+            at: self.at.map(|at| at.0),
+            account,
+            amount,
+            balance,
+            between: self.between.map(|(since, until)| (since.0, until.0)),
+            legs,
+            id: self.id.as_deref(),
+            escrow: self.escrow.as_deref(),
+            payer: self.payer.as_ref().map(|it| (&it.ledger[..], it.account)),
+            payee: self.payee.as_ref().map(|it| (&it.ledger[..], it.account)),
+            reference: self.reference.as_deref(),
+        }
+    }
+}
+
+impl Bank {
+    pub(in crate::bank) fn take_lines(&mut self, packed: &[u8]) -> Result<()> {
+        let lines = unpack_rows::<Seen>(packed)?;
+        self.history.update(|history| history.add_all(&lines));
+        let lines = || lines.iter().map(|(line, _)| line);
+
+        let debits = || lines().filter(|line| line.amount < 0).filter_map(|line| Some((line, line.id?)));
+        let orders = self.orders.get_many(debits().map(|(line, id)| (line.account, id.to_owned())));
+        for ((line, id), order) in debits().zip(orders) {
+            if order.is_some_and(|it| !it.payment.outcome.is_final()) {
+                self.see_order_paid(&line.line());
+            }
+            if payroll_of(id).is_some() {
+                let (escrow, line) = (line.escrow, line.line());
+                self.see_row_paid(&line);
+                escrow.inspect(|escrow| self.locate_payee(&line, &(*escrow).to_owned()));
+            }
+        }
+        let mut located = BTreeSet::new();
+        for line in lines() {
+            if line.id.is_some_and(|id| id.starts_with(requests::PREFIX)) {
+                self.see_request_paid(&line.line());
+            }
+            // The escrow may be gone by the time of a return.
+            if let (0.., Some((ledger, _)), Some(escrow)) = (line.amount, line.payer, line.escrow)
+                && located.insert((ledger, escrow))
+            {
+                _ = self.locate(ledger, Some(&escrow.to_owned()), line.number);
+            }
+        }
+        if self.watched.iter().next().is_some() {
+            for account in BTreeSet::from_iter(lines().map(|line| line.account)) {
+                self.nudge(account);
+            }
+        }
+        Ok(())
+    }
+}
