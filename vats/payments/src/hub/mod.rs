@@ -179,6 +179,7 @@ impl Vat for Hub {
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        this.read(|hub| hub.windows).update(Windows::note_upgrade);
         Ref::new(Peer { hub: this }).grant_as(scheme::GRANT);
         Ref::revives(Ref::new(Switch { hub: this }));
         this.wake_at_group_end();

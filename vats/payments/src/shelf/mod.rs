@@ -16,6 +16,9 @@ const PRUNED_AT_ONCE: usize = 16;
 /// A search fetches so many pages together at first, and then twice as many each time, up to the most.
 const FETCHED: (usize, usize) = (4, 64);
 
+/// Open calls of version 0.7 know no shelf, and have ended by then. One that has not is told to repeat.
+const AFTER_UPGRADE: Duration = Duration::from_secs(120);
+
 /// A hash of what a row is found by. A search may also give a row whose key only looks the same.
 #[derive(Clone, Copy)]
 pub(crate) struct Key {
@@ -61,6 +64,8 @@ pub(crate) struct Shelf {
     levels: Vec<index::Level>,
     /// How many entries the first level has, and how many of those its last segment.
     inbox: (usize, usize),
+    /// Until then, rows are to be kept as version 0.7 kept them.
+    shut_until: Option<Moment>,
     #[serde(skip)]
     open: Open,
 }
@@ -87,11 +92,20 @@ fn rows_of(mut page: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
 }
 
 impl Shelf {
-    /// Comes before the keys of any rows that are to be added.
-    pub fn open(&mut self) {
+    pub fn note_upgrade(&mut self) {
+        if !self.has_ever_had_rows() {
+            self.shut_until = Some(Moment::now() + AFTER_UPGRADE);
+        }
+    }
+
+    /// Comes before the keys of any rows that are to be added. Returns whether they may be.
+    #[must_use]
+    pub fn open(&mut self) -> bool {
         if self.salt == 0 {
             self.salt = random() | 1;
         }
+        self.shut_until.take_if(|until| *until <= Moment::now());
+        self.shut_until.is_none()
     }
 
     pub fn has_ever_had_rows(&self) -> bool {

@@ -37,7 +37,7 @@ impl Store {
     }
 
     pub fn add(&mut self, first: u64, count: u64) {
-        self.shelf.open();
+        assert!(self.shelf.open());
         for number in first..first + count {
             let keys = names_of(number).map(|name| self.key(name));
             self.shelf.add(number, &[&number.to_le_bytes(), &[0; 200]], keys);

@@ -260,23 +260,30 @@ fn a_window_that_0_7_closed_stands_and_the_next_carries_its_split_off_legs_once_
 }
 
 #[test]
-fn an_open_call_of_0_7_is_to_be_repeated_rather_than_miss_what_later_code_has_read() {
-    let mut refused = 0;
-    for steps in 0..12 {
-        let world = sandboxed();
-        let scheme = old_scheme(&world);
-        let (north, hub) = (scheme.banks[0], scheme.centre.hub);
-        ["first", "second"].iter().for_each(|id| scheme.pay(0, id, "bo@south", 1));
-        let ask = || (north.statement(1, None, None, None), hub.window_of("second", None));
-        let (statement, window) = ask();
-        (0..steps).for_each(|_| _ = world.step());
-        upgrade(&scheme, NORTH | HUB);
-        let answers = (statement.wait().map(|it| it.rows.len()).map_err(code), window.wait().map_err(code));
-        assert!([Ok(3), Err("later: unavailable".into())].contains(&answers.0), "{steps}: {answers:?}");
-        assert!([Ok(Some(1)), Err("later: unavailable".into())].contains(&answers.1), "{steps}: {answers:?}");
-        refused += usize::from(answers.0.is_err());
-        let (statement, window) = ask();
-        assert_eq!((statement.wait().unwrap().rows.len(), window.wait()), (3, Ok(Some(1))));
+fn lines_and_payments_from_either_side_of_the_upgrade_are_listed_returned_and_pruned_as_one() {
+    let world = sandboxed();
+    let scheme = old_scheme(&world);
+    let ([north, south, _], hub, ids) = (scheme.banks, scheme.centre.hub, ["before", "just after", "later"]);
+    scheme.pay(0, ids[0], "bo@south", 1);
+    upgrade(&scheme, NORTH | SOUTH | HUB);
+    scheme.pay(0, ids[1], "bo@south", 2);
+    world.advance(HOUR);
+    scheme.pay(0, ids[2], "bo@south", 4);
+    hub.close_window(1).wait().unwrap();
+
+    let first = south.statement(1, None, None, Some(3)).wait().unwrap();
+    let lines = [first.rows, south.statement(1, None, first.next, None).wait().unwrap().rows].concat();
+    assert!(lines.iter().map(|it| it.amount).eq([OPENING, 1, 2, 4]), "{lines:?}");
+    assert_eq!(south.balance_at(1, Time(lines[3].at.unwrap().0 - 1)).wait(), Ok(OPENING + 3));
+    assert!(north.window_payments(1, None, None).wait().unwrap().rows.iter().map(|it| &it.id).eq(ids));
+    for id in ids {
+        assert_eq!(hub.window_of(id, None).wait(), Ok(Some(1)));
+        let terms = Return { payment: id.into(), account: 1, ..Return::default() };
+        assert_eq!(fate(south.return_payment(terms).wait()), "committed");
     }
-    assert!(refused > 0);
+    assert_eq!(south.statement(1, None, None, None).wait().unwrap().rows.len(), 7);
+    scheme.prune_bank(1);
+    while !hub.prune(1).wait().unwrap() {}
+    assert_eq!(south.statement(1, None, None, None).wait().unwrap().rows, []);
+    assert_eq!(ids.map(|id| hub.window_of(id, None).wait().unwrap()), [None; 3]);
 }

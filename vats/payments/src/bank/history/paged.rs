@@ -87,6 +87,9 @@ impl History {
         {
             self.marks.insert(&first.number, &random());
         }
+        if !self.shelf.open() {
+            return lines.iter().for_each(|(line, _)| self.add_apart(line));
+        }
         let mut rest = lines;
         while let Some((first, _)) = rest.first() {
             let mut latest = self.latest.0;
@@ -110,7 +113,6 @@ impl History {
         let time_of = |line: &Seen| Time(line.at.expect("a line with no time is apart"));
         self.end_gap(time_of(&lines[0].0));
         let (has_runs, mut extended) = (self.runs.iter().next().is_some(), BTreeMap::new());
-        self.shelf.open();
         for (line, bytes) in lines {
             let (account, at) = (line.account, time_of(line));
             self.latest = at;

@@ -13,6 +13,7 @@ use crate::{PATIENCE, answer_if_served, bank::THE_LEDGER};
 
 impl History {
     pub(in crate::bank) fn note_upgrade(&mut self) {
+        self.shelf.note_upgrade();
         if !self.was_restored.contains(&0) {
             self.was_restored.insert(&0, &vatkeep_sdk::kernel_may_have_lost_state());
         }

@@ -176,6 +176,10 @@ impl Windows {
 }
 
 impl Windows {
+    pub(super) fn note_upgrade(&mut self) {
+        self.shelf.note_upgrade();
+    }
+
     pub(super) fn has_shelved_payments(&self) -> bool {
         self.shelf.has_ever_had_rows()
     }

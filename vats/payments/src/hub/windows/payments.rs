@@ -109,7 +109,7 @@ impl Windows {
     pub(in crate::hub) fn count(&mut self, packed: &[u8]) -> Result<()> {
         // From the first window that may take more: its cut and last try, how many it gets, and their sums.
         let mut windows = Vec::new();
-        self.shelf.open();
+        let may_shelve = self.shelf.open() && self.is_refiled();
         for (commit, bytes) in unpack_rows::<Commit>(packed)? {
             let mut nth = 0;
             let (window, (cut, count, sums)) = loop {
@@ -125,7 +125,7 @@ impl Windows {
             };
             *count += 1;
             commit.shares.iter().for_each(|&(ledger, amount)| *sums.entry(ledger).or_default() += amount);
-            match !self.is_refiled() || cut.as_ref().is_some_and(|(_, last_try)| last_try.is_none()) {
+            match !may_shelve || cut.as_ref().is_some_and(|(_, last_try)| last_try.is_none()) {
                 true => self.keep_apart(window, &commit),
                 false => self.shelve(window, &commit, bytes),
             }
