@@ -55,7 +55,7 @@ impl Scheme<'_> {
 }
 
 fn id_of(nth: u64) -> String {
-    if nth % 3 == 0 {
+    if nth.is_multiple_of(3) {
         format!("{nth:08x}-0000-4000-8000-00000000abcd")
     } else {
         format!("bill-{}", nth / 100)
