@@ -37,8 +37,7 @@ pub(crate) trait Companion: Object {
     /// With this ID, the party can be told to drop the note.
     fn see_note(&mut self, _note: &Self::Note, _id: u64) {}
     fn pack(row: &Self::EarlierRow) -> Vec<u8>;
-    /// If it fails, it has taken none.
-    fn take_rows(&mut self, packed: &[u8]) -> Result<()>;
+    fn take_rows(&mut self, packed: &[u8]);
     /// Whether it keeps any where version 0.7 does not look.
     fn has_shelved_rows(&self) -> bool;
     /// The party had pruned its rows up to this one before they were read.
@@ -200,16 +199,14 @@ pub(crate) fn pack(row: &impl Serialize) -> Vec<u8> {
 }
 
 /// Each with its bytes.
-pub(crate) fn unpack_rows<'a, R: Deserialize<'a>>(mut packed: &'a [u8]) -> Result<Vec<(R, &'a [u8])>> {
-    let mut rows = Vec::with_capacity(packed.len() / 64);
-    while !packed.is_empty() {
-        let (row, rest) = postcard::take_from_bytes(packed)
-            .map_err(|_| "this code cannot read its party's rows; upgrade the vat")?;
-        rows.push((row, &packed[..packed.len() - rest.len()]));
-        packed = rest;
-    }
-    crate::declare_rows(rows.len());
-    Ok(rows)
+pub(crate) fn unpack_rows<'a, R: Deserialize<'a>>(
+    mut packed: &'a [u8],
+) -> impl Iterator<Item = (R, &'a [u8])> {
+    std::iter::from_fn(move || {
+        let (row, rest) =
+            (!packed.is_empty()).then(|| postcard::take_from_bytes(packed).expect("its party packed it"))?;
+        Some((row, packed.split_off(..packed.len() - rest.len())?))
+    })
 }
 
 /// Reads one page. A call that waits saves all that it has read, so a `tail!` should follow.
@@ -268,7 +265,8 @@ fn take<C: Companion>(it: &mut C, this: Ref<C>, notes: &Notes, page: &Result<Pac
     }
     let Packed { rows, count, next, more } = page.as_ref().map_err(Error::clone)?;
     if !rows.is_empty() {
-        it.take_rows(rows)?;
+        crate::declare_rows(*count as usize);
+        it.take_rows(rows);
     }
     let place = it.place_mut();
     (place.cursor, place.last) = (next.clone(), place.last + count);

@@ -78,9 +78,10 @@ pub struct Packed {
 }
 
 impl Packed {
-    /// That vat reads a page in each of its kernel's groups, so a page must hold the legs of a full one.
+    /// That vat reads a page in each of its kernel's groups, so a page must hold the legs of a full one. A crank copies it several
+    /// times, and one whose memory grows past a megabyte costs a new instance.
     pub(crate) fn has_room(rows: &[u8], legs: u64) -> bool {
-        legs < 4000 && rows.len() < 256 << 10
+        legs < 4000 && rows.len() < 108 << 10
     }
 }
 

@@ -272,8 +272,8 @@ impl Companion for Bank {
         companion::pack(&entry.seen())
     }
 
-    fn take_rows(&mut self, packed: &[u8]) -> Result<()> {
-        self.take_lines(packed)
+    fn take_rows(&mut self, packed: &[u8]) {
+        self.take_packed(packed);
     }
 
     fn has_shelved_rows(&self) -> bool {

@@ -130,8 +130,8 @@ impl Companion for Hub {
         outcome.pack()
     }
 
-    fn take_rows(&mut self, packed: &[u8]) -> Result<()> {
-        self.windows.update(|windows| windows.count(packed))
+    fn take_rows(&mut self, packed: &[u8]) {
+        self.windows.update(|windows| windows.count(packed));
     }
 
     fn has_shelved_rows(&self) -> bool {

@@ -11,6 +11,9 @@ use crate::{
     messages::Side,
 };
 
+/// A crank whose memory grows past a megabyte costs a new instance.
+const AT_ONCE: usize = 400;
+
 /// A line as a ledger of version 0.7 gives it.
 #[record]
 pub(crate) struct Entry {
@@ -49,21 +52,27 @@ impl Entry {
 }
 
 impl Bank {
-    pub(in crate::bank) fn take_lines(&mut self, packed: &[u8]) -> Result<()> {
-        let lines = unpack_rows::<Seen>(packed)?;
-        self.history.update(|history| history.add_all(&lines));
+    pub(in crate::bank) fn take_packed(&mut self, packed: &[u8]) {
+        let (mut rest, mut lines) = (unpack_rows(packed).peekable(), Vec::with_capacity(AT_ONCE));
+        while rest.peek().is_some() {
+            lines.clear();
+            lines.extend(rest.by_ref().take(AT_ONCE));
+            self.take_lines(&lines);
+        }
+    }
+
+    fn take_lines(&mut self, lines: &[(Seen<'_>, &[u8])]) {
+        self.history.update(|history| history.add_all(lines));
         let lines = || lines.iter().map(|(line, _)| line);
 
         let debits = || lines().filter(|line| line.amount < 0).filter_map(|line| Some((line, line.id?)));
+        let rows = debits().filter(|(_, id)| payroll_of(id).is_some());
+        let rows = Vec::from_iter(rows.map(|(line, _)| (line.line(), line.escrow)));
+        self.see_rows_paid(rows.iter().map(|(line, escrow)| (line, *escrow)));
         let orders = self.orders.get_many(debits().map(|(line, id)| (line.account, id.to_owned())));
-        for ((line, id), order) in debits().zip(orders) {
+        for ((line, _), order) in debits().zip(orders) {
             if order.is_some_and(|it| !it.payment.outcome.is_final()) {
                 self.see_order_paid(&line.line());
-            }
-            if payroll_of(id).is_some() {
-                let (escrow, line) = (line.escrow, line.line());
-                self.see_row_paid(&line);
-                escrow.inspect(|escrow| self.locate_payee(&line, &(*escrow).to_owned()));
             }
         }
         let mut located = BTreeSet::new();
@@ -83,6 +92,5 @@ impl Bank {
                 self.nudge(account);
             }
         }
-        Ok(())
     }
 }

@@ -106,11 +106,11 @@ impl Decided {
 }
 
 impl Windows {
-    pub(in crate::hub) fn count(&mut self, packed: &[u8]) -> Result<()> {
+    pub(in crate::hub) fn count(&mut self, packed: &[u8]) {
         // From the first window that may take more: its cut and last try, how many it gets, and their sums.
         let mut windows = Vec::new();
         let may_shelve = self.shelf.open() && self.is_refiled();
-        for (commit, bytes) in unpack_rows::<Commit>(packed)? {
+        for (commit, bytes) in unpack_rows::<Commit>(packed) {
             let mut nth = 0;
             let (window, (cut, count, sums)) = loop {
                 let window = self.counting + nth as u64;
@@ -135,7 +135,6 @@ impl Windows {
             self.counts.insert(&window, &(self.count_of(window) + count));
             sums.into_iter().for_each(|(ledger, amount)| self.add(&(window, ledger.to_owned()), amount));
         }
-        Ok(())
     }
 
     fn shelve(&mut self, window: u64, commit: &Commit, bytes: &[u8]) {
