@@ -40,3 +40,22 @@ The busiest escrows suffered first: each shared its machine with 110 other copie
 
 **The question.** Banks call `pay`, and a hub gathers the small members' payments. Does a third of that network, with a third of its banks, hold on the same thirty machines, and through the loss of the leaders' site?
 On one machine its 1,008 processes would share 32 cores and one disk, where they need about 150. The file is `cluster-third-by-name.toml`.
+
+**It does not.** One run of a1de898d, with `--alone 4`, so that each copy of the three hubs and of the busiest bank had a machine. That commit has batches of `pay`, but not the hub's shared rounds or the packed statements.
+The leaders' site was cut off from 79 to 94 s. The generator was 11 ms late.
+
+| | |
+|---|---|
+| Committed a second, when 10,000 and 20,000 were offered | About 3,500 to 5,800, before any fault |
+| Refused at least once | 65% |
+| The median wait | 45 s. The drill's clients repeat a payment until it has an answer, and were still doing so 140 s after the load. |
+| The busiest bank's thread | 0.93 of a core |
+| Each hub's thread | 0.6 to 0.8 |
+| A leaders' machine of the other banks, with 55 copies | Full: 0.4 to 1.0 cores of 8 were idle. Kernels' own threads took 1.5 to 2.4. |
+| CPU of all copies for a payment that was offered | 13,500 µs, with its repeats |
+
+So three things gave out together, and each is the cost of small batches: a small bank's payment is alone at its bank, its hub and its payee.
+
+**The checker reports broken invariants, and the run cannot clear them.** The drain was abandoned, so each ledger was read at its own moment while thousands of payments a second were still made.
+It lists 26,647 payments as half applied, and 3,447 that were confirmed as missing. Its example of each was answered at 232 and 242 s, after the books had been read. With all answers from after 140 s left out, none that was confirmed is missing.
+That the half-applied ones have the same cause is likely, but was not shown. The drill should stop its clients before it reads the books.
