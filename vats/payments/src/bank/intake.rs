@@ -73,6 +73,12 @@ impl Order {
         if self.may_wait { Mode::Offer } else { Mode::Pay }
     }
 
+    /// An escrow compares no references, so it calls an order paid though another's was.
+    fn check_is(&self, payment: Payment) -> Result<Payment> {
+        let is_another = payment.outcome == Outcome::Committed && payment.reference != self.reference;
+        if is_another { Err(paid_before(&payment)) } else { Ok(payment) }
+    }
+
     fn repeats(&self, Kept { payment, alias, .. }: &Kept) -> bool {
         let is_same_payee = match &self.to {
             Payee::Alias(given) => alias.as_ref().is_some_and(|alias| aliases::are_same(alias, given)),
@@ -206,7 +212,7 @@ pub(super) async fn pay(this: Ref<Bank>, order: &Order, arrival: Arrival) -> Res
     if let Some(repeat) = this.read(|bank| bank.repeat_of(order)) {
         return repeat;
     }
-    pay_as(this, order, draft(this, order).await?, arrival).await
+    order.check_is(pay_as(this, order, draft(this, order).await?, arrival).await?)
 }
 
 /// Goes on with an order that left in its lot's list.
@@ -220,14 +226,11 @@ pub(super) async fn follow(
     super::hubs::await_hub(this, &[sending.cast()], since, since + SETTLING).await;
     // A lot reads no line, so this may be one that came meanwhile, or that of an earlier payment under the ID.
     let ended = this.update(|bank| bank.known_outcome(&order.key()).inspect(|it| bank.see_paid(it)));
-    if let Some(paid) = ended.filter(|it| it.outcome == Outcome::Committed && it.reference != order.reference)
-    {
-        return Err(paid_before(&paid));
-    }
-    match orders::read_answer(this, &kept, sending, since).await {
-        Err(error) if has_code(&error, &[ALONE, "busy"]) => pay_as(this, order, kept, arrival).await,
-        answer => answer.map(|it| it.0),
-    }
+    ended.map(|it| order.check_is(it)).transpose()?;
+    order.check_is(match orders::read_answer(this, &kept, sending, since).await {
+        Err(error) if has_code(&error, &[ALONE, "busy"]) => pay_as(this, order, kept, arrival).await?,
+        answer => answer?.0,
+    })
 }
 
 async fn pay_as(this: Ref<Bank>, order: &Order, mut kept: Kept, arrival: Arrival) -> Result<Payment> {

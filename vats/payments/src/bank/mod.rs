@@ -102,6 +102,9 @@ pub struct Bank {
     /// How many calls are taking an order, and until when the last may store it.
     #[map(name = "arriving")]
     arriving: Map<OrderKey, (u32, Moment)>,
+    /// IDs that have yet to end, and were given with several references. An escrow compares none, so only the line says which was paid.
+    #[map(name = "contested")]
+    contested: Map<OrderKey, ()>,
     /// Those of each order that has yet to end, newest first.
     #[map(name = "sendings")]
     sendings: Map<OrderKey, Vec<sendings::Sending>>,
@@ -342,6 +345,7 @@ impl Vat for Bank {
             moves: hubs::Moves::default(),
             lots: Lots::default(),
             arriving: Map::new(),
+            contested: Map::new(),
             sendings: Map::new(),
             addresses: Map::new(),
             unpresented: Map::new(),

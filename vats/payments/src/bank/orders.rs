@@ -204,6 +204,10 @@ impl Bank {
             };
             (code, reason) = (Some(its.to_owned()), Some(why.to_owned()));
         }
+        let is_contested = !is_another && self.contested.remove(&key).is_some();
+        if outcome == Outcome::Committed && (is_contested || !kept.payment.is_open()) {
+            self.known_outcome(&key).inspect(|paid| kept.payment.reference.clone_from(&paid.reference));
+        }
         let was_open = kept.payment.is_open();
         kept.payment = Payment { outcome, code, reason, ..kept.payment };
         if !is_another {
@@ -267,6 +271,7 @@ impl Bank {
     pub(super) fn forget_order(&mut self, key: &OrderKey) {
         if self.orders.get(key).is_some_and(|kept| !kept.payment.is_open()) && !self.is_in_doubt(key) {
             self.orders.remove(key);
+            self.contested.remove(key);
             self.unrecorded.remove(&log::of_order(key));
             self.sendings.remove(key);
             self.waits.remove(key);
@@ -324,12 +329,26 @@ impl Bank {
         answers
     }
 
+    /// For an order that leaves or is queued while another under its ID may be paid.
+    pub(super) fn contest(&mut self, order: &Payment, stored: Option<&Kept>) {
+        if stored.is_some_and(|it| !it.payment.outcome.is_final() && it.payment.reference != order.reference)
+        {
+            self.contested.insert(&order.key(), &());
+        }
+    }
+
+    /// Whether the hub's word is not enough to end an order. One that was never open may repeat a payment whose record is gone.
+    pub(super) fn needs_line(&self, order: &Payment, status: &Status) -> bool {
+        status.outcome == Outcome::Committed && (!order.is_open() || self.contested.contains(&order.key()))
+    }
+
     /// Stores an order that is new, and returns what the hub is to get.
     fn let_leave(&mut self, kept: &Kept, mode: Mode) -> Result<Transfer> {
         let Payment { id, account, payee, amount, reference, deadline, outcome, .. } = kept.payment.clone();
         let key = kept.payment.key();
         self.spill(&key);
         let stored = self.order(&key).filter(|it| it.payment.outcome != Outcome::Refused);
+        self.contest(&kept.payment, stored.as_ref());
         let has_ended = kept.payment.is_open()
             && stored.as_ref().is_some_and(|it| it.payment.outcome == Outcome::Refunded);
         let is_over =
@@ -423,7 +442,30 @@ pub(super) async fn read_answer(
             }
         }
     };
+    if bank.read(|bank| bank.needs_line(&kept.payment, &status)) {
+        await_line(bank, &kept.payment).await?;
+    }
     Ok((bank.update(|bank| bank.end_order(kept, status.clone())), is_hubs_word))
+}
+
+/// For an order that the hub has called paid.
+async fn await_line(bank: Ref<Bank>, order: &Payment) -> Result<()> {
+    let key = &order.key();
+    let state = id_state(bank, key).await?;
+    match state {
+        _ if bank.read(|bank| bank.known_outcome(key).is_some()) => Ok(()),
+        IdState::Unused | IdState::Held => Err(under_way(&key.1)),
+        _ if order.is_open() => Ok(()),
+        _ => {
+            bank.update(|bank| {
+                bank.sendings.remove(key);
+                bank.forget_order(key);
+            });
+            // An error takes back its own crank.
+            sleep(Duration::ZERO).await;
+            Err(paid_and_pruned(&key.1))
+        }
+    }
 }
 
 pub(super) fn refund(code: &str) -> Status {

@@ -37,6 +37,7 @@ impl Kept {
 impl Bank {
     pub(super) fn open_order(&mut self, this: Ref<Self>, kept: Kept) -> Result<Payment> {
         self.check_informed()?;
+        self.contest(&kept.payment, self.order(&kept.payment.key()).as_ref());
         let payment = self.enqueue(this, kept);
         self.record(&log::of_order(&payment.key()));
         Ok(payment)

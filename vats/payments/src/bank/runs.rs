@@ -105,7 +105,7 @@ pub(super) async fn offer(bank: Ref<Bank>, errand: Ref<Errand>, run: &Run) -> Op
     let ends = bank.update(|bank| {
         vatkeep_sdk::declare_items(orders.len());
         let end = |(kept, answer): (&Kept, &Promise<Status>)| match answer.settled() {
-            Some(Ok(status)) => {
+            Some(Ok(status)) if !bank.needs_line(&kept.payment, &status) => {
                 bank.end_order(kept, status);
                 None
             }

@@ -89,6 +89,18 @@ fn a_pruned_id_is_still_called_paid_or_refunded() {
 }
 
 #[test]
+fn a_repeat_is_not_called_paid_with_its_own_reference_once_the_bank_alone_has_pruned() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let bank = scheme.banks[0];
+    scheme.pay(0, "paid", "bo@south", 5);
+    scheme.prune_bank(0);
+    let april = Order { reference: Some("April".into()), ..order("paid", "bo@south", 5) };
+    assert_eq!(fate(bank.pay(april).wait()), "error: paid_before");
+    assert_eq!(fate(bank.payment(1, "paid", None).wait().map(Option::unwrap)), "error: paid_before");
+}
+
+#[test]
 fn a_bank_neither_pays_from_nor_speaks_for_an_account_that_was_split_off() {
     let world = World::new();
     let scheme = Scheme::new(&world);

@@ -83,6 +83,31 @@ fn a_repeat_of_any_of_them_at_any_step_changes_no_outcome() {
 }
 
 #[test]
+fn a_repeat_with_another_reference_at_any_step_is_shown_as_its_line_is() {
+    for (steps, is_queued) in (0..40).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (bank, key) = (scheme.banks[0], "a");
+        let given = |text: &str| Order { reference: Some(text.into()), ..order_to(key, "south", 1, 5) };
+        scheme.pay(0, "known", "bo@south", 1);
+        let first = scheme.pay_together([given("first"), order_to("b", "south", 1, 1)]).remove(0);
+        (0..steps).for_each(|_| _ = world.step());
+        let queue =
+            is_queued.then(|| Queueing { deadline: world.now() + Duration::from_secs(60), priority: 0 });
+        let answers = [("first", first), ("second", bank.pay(Order { queue, ..given("second") }))];
+        let answers = answers.map(|(text, it)| (text, it.wait()));
+        world.advance(Duration::from_secs(10));
+        let lines = scheme.ledgers[0].statement(None, None).wait().unwrap().rows;
+        let paid = lines.into_iter().find(|it| it.id.as_deref() == Some(key)).unwrap().reference.unwrap();
+        assert_eq!(bank.payment(1, key, None).wait().unwrap().unwrap().reference.unwrap(), paid, "{steps}");
+        for (text, answer) in answers {
+            let (said, its) = (fate(answer), if text == paid { "committed" } else { "error: paid_before" });
+            assert!([its, "queued", "later: under_way"].contains(&&*said), "{steps}: {said} for {text}");
+        }
+    }
+}
+
+#[test]
 fn a_cancellation_at_any_step_says_what_became_of_the_payment() {
     for steps in 0..30 {
         let world = World::new();

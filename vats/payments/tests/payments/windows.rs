@@ -239,3 +239,32 @@ fn what_the_next_window_takes_back_is_listed_in_both() {
         );
     }
 }
+
+#[test]
+fn a_payment_that_its_payer_knows_as_paid_is_never_said_to_have_no_window() {
+    let mut were_told_early = 0;
+    for steps in 0..40 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let order = order_to("x", "south", 1, 100);
+        let window_of = |id: &str, payer: Option<&str>| {
+            let payer = payer.map(|it| Side { ledger: it.into(), account: 1 });
+            scheme.centre.hub.window_of(id, payer).wait().map_err(code)
+        };
+        scheme.banks[0].pay(&order);
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(scheme.centre.kernel, scheme.kernels[1]);
+        world.advance(Duration::from_secs(1));
+        if fate(scheme.banks[0].pay(&order).wait()) == "committed" && window_of("x", None) != Ok(Some(1)) {
+            were_told_early += 1;
+            for payer in [None, Some("north")] {
+                assert_eq!(window_of("x", payer), Err("later: under_way".into()), "{steps}");
+            }
+            assert_eq!([window_of("y", None), window_of("x", Some("west"))], [Ok(None), Ok(None)]);
+            world.heal();
+            world.advance(A_WHILE);
+            assert_eq!(window_of("x", None), Ok(Some(1)));
+        }
+    }
+    assert!(were_told_early > 0);
+}
