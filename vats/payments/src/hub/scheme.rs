@@ -20,8 +20,8 @@ use crate::{
     PATIENCE, Page, answer, check_address,
     companion::{self, be_informed},
     for_now, heard,
-    messages::Side,
-    refusal,
+    messages::{Outcome, Side},
+    refusal, under_way,
 };
 
 pub(super) const GRANT: &str = "peer";
@@ -213,7 +213,48 @@ pub(super) async fn window(hub: Ref<Hub>, number: Option<u64>, only: Option<&str
     scheme.add_up(hub, number.unwrap_or(scheme.open()), part).await
 }
 
+/// A bank may read a payment's line while its escrow still calls it pending, so that is no "none".
 pub(super) async fn window_of(hub: Ref<Hub>, id: &str, payer: Option<&Side>) -> Result<Option<u64>> {
+    if let Some(window) = find(hub, id, payer).await? {
+        return Ok(Some(window));
+    }
+    let peers = hub.read(Hub::peers);
+    let ask_peer = |it: &str| peer(it).with_expiry(PATIENCE).is_paying(id, payer.cloned());
+    let is_paying = ask(peers.iter().map(|it| (it, ask_peer(it)))).await?.contains(&true)
+        || is_paying(hub, id, payer).await?;
+    match find(hub, id, payer).await? {
+        None if is_paying => Err(under_way(id)),
+        window => Ok(window),
+    }
+}
+
+/// Of a settlement's status.
+#[record]
+struct Unfinished {
+    id: String,
+    outcome: Outcome,
+    #[serde(default)]
+    payer: Option<Side>,
+}
+
+async fn is_paying(hub: Ref<Hub>, id: &str, payer: Option<&Side>) -> Result<bool> {
+    let is_it = |it: &Unfinished| {
+        let is_payers = it.payer.as_ref().is_some_and(|its| payer.is_none_or(|payer| payer == its));
+        it.id == id && it.outcome != Outcome::Refunded && is_payers
+    };
+    let (escrow, mut after) = (hub.read(|hub| hub.place.party), None);
+    loop {
+        let page = escrow.call::<Page<Unfinished, u64>>("unfinished", (after, 1000));
+        let Page { rows, next, .. } = answer("the escrow", PATIENCE, page).await?;
+        let is_found = rows.iter().any(is_it);
+        if is_found || next.is_none() {
+            return Ok(is_found);
+        }
+        after = next;
+    }
+}
+
+async fn find(hub: Ref<Hub>, id: &str, payer: Option<&Side>) -> Result<Option<u64>> {
     let Some(Scheme(all)) = Scheme::of(hub).await? else {
         return current(hub).await?.read(|windows| windows.find(id, payer));
     };
@@ -314,6 +355,10 @@ impl Peer {
 
     pub async fn window_of(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<u64>> {
         current(called_by_peer(this).await?).await?.read(|it| it.find(&id, payer.as_ref()))
+    }
+
+    pub async fn is_paying(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<bool> {
+        is_paying(called_by_peer(this).await?, &id, payer.as_ref()).await
     }
 
     pub async fn payments(

@@ -253,9 +253,10 @@ fn a_payment_that_its_payer_knows_as_paid_is_never_said_to_have_no_window() {
         };
         scheme.banks[0].pay(&order);
         (0..steps).for_each(|_| _ = world.step());
-        world.cut(scheme.centre.kernel, scheme.kernels[1]);
+        scheme.kernels[..2].iter().for_each(|it| world.cut(scheme.centre.kernel, *it));
         world.advance(Duration::from_secs(1));
-        if fate(scheme.banks[0].pay(&order).wait()) == "committed" && window_of("x", None) != Ok(Some(1)) {
+        let shown = scheme.banks[0].payment(1, "x", None).wait().ok().flatten();
+        if shown.is_some_and(|it| it.outcome == Outcome::Committed) && window_of("x", None) != Ok(Some(1)) {
             were_told_early += 1;
             for payer in [None, Some("north")] {
                 assert_eq!(window_of("x", payer), Err("later: under_way".into()), "{steps}");
