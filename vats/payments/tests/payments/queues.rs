@@ -537,6 +537,18 @@ impl Scheme<'_> {
 }
 
 #[test]
+#[should_panic = "each waits for the one before"]
+fn known_issue_orders_that_join_a_queue_wait_for_those_that_have_left() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "first", "bo@south", 1);
+    world.cut(scheme.centre.kernel, scheme.kernels[1]);
+    (0..20).for_each(|nth| scheme.queue_to(&nth.to_string(), "south", 1, 0));
+    world.advance(Duration::from_secs(1));
+    assert!(scheme.ledgers[0].balance(1).wait().unwrap().held > 1, "each waits for the one before");
+}
+
+#[test]
 fn an_accounts_funded_queue_is_paid_many_at_a_time() {
     let world = World::new();
     let scheme = Scheme::new(&world);
