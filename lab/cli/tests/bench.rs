@@ -163,6 +163,11 @@ fn a_ledger_and_then_an_escrow_get_back_what_they_lost_while_others_settle() {
 }
 
 #[test]
+fn each_row_of_a_payroll_is_paid_once_though_it_is_sent_twice() {
+    bench(&format!("payroll --rows 1500 {BYSTANDERS}"), "rows_per_s bystander_ratio");
+}
+
+#[test]
 fn each_item_of_a_file_is_paid_once_beside_instant_payments() {
     bench(&format!("file --items 2500 --part-items 1000 {BYSTANDERS}"), "items_per_s");
 }
