@@ -36,7 +36,7 @@ pub(crate) trait Companion: Object {
     fn take_note(&mut self, this: Ref<Self>, note: Self::Note);
     /// With this ID, the party can be told to drop the note.
     fn see_note(&mut self, _note: &Self::Note, _id: u64) {}
-    fn pack(row: &Self::EarlierRow) -> Vec<u8>;
+    fn pack(row: &Self::EarlierRow) -> Bytes;
     fn take_rows(&mut self, packed: &[u8]);
     /// Whether it keeps any where version 0.7 does not look.
     fn has_shelved_rows(&self) -> bool;
@@ -194,10 +194,6 @@ pub(crate) fn take_over(call: Cancelled) -> Result<Option<Restart>> {
     })
 }
 
-pub(crate) fn pack(row: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(row).expect("every list has its length")
-}
-
 /// Each with its bytes.
 pub(crate) fn unpack_rows<'a, R: Deserialize<'a>>(
     mut packed: &'a [u8],
@@ -226,7 +222,7 @@ pub(crate) async fn read<C: Companion>(this: Ref<C>, round: u64) -> Reading {
         let earlier = party.call::<Page<C::EarlierRow, String>>(C::EARLIER_LISTING, (cursor, SLICE_ROWS));
         let (again, earlier) = join(asked, earlier).await;
         let packed = |Page { rows, next, more }: Page<_, _>| Packed {
-            rows: Vec::from_iter(rows.iter().flat_map(C::pack)).into(),
+            rows: Vec::from_iter(rows.iter().flat_map(|row| C::pack(row).to_vec())).into(),
             count: rows.len() as u64,
             next,
             more,

@@ -271,8 +271,8 @@ impl Companion for Bank {
         self.file_note(note, id);
     }
 
-    fn pack(entry: &history::Entry) -> Vec<u8> {
-        companion::pack(&entry.seen())
+    fn pack(entry: &history::Entry) -> Bytes {
+        crate::parts::pack(&entry.seen())
     }
 
     fn take_rows(&mut self, packed: &[u8]) {

@@ -126,7 +126,7 @@ impl Companion for Hub {
         }
     }
 
-    fn pack(outcome: &Decided) -> Vec<u8> {
+    fn pack(outcome: &Decided) -> Bytes {
         outcome.pack()
     }
 

@@ -86,15 +86,15 @@ enum Label {
 }
 
 impl Decided {
-    pub(in crate::hub) fn pack(&self) -> Vec<u8> {
+    pub(in crate::hub) fn pack(&self) -> Bytes {
         if self.outcome != Outcome::Committed || self.legs.is_empty() {
-            return Vec::new();
+            return Bytes::new();
         }
         let names = Vec::from_iter(self.legs.iter().map(|leg| match &leg.ledger {
             Label::Name(name) => name.clone(),
             Label::Number(number) => format!("#{number}"),
         }));
-        crate::companion::pack(&Commit {
+        crate::parts::pack(&Commit {
             number: self.number,
             attempt: self.attempt,
             submitted: self.submitted.map(|at| at.0),
