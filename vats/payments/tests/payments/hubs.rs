@@ -398,3 +398,37 @@ fn what_waits_for_a_silent_hub_ends_as_the_bank_leaves_it() {
     assert_eq!(scheme.balances(), [OPENING - 7, OPENING + 7, OPENING]);
     assert_eq!(scheme.audit(&linked.close(0, 1)).len(), 3);
 }
+
+#[test]
+#[should_panic = "each waits for the other"]
+fn known_issue_a_payrolls_rows_to_one_account_number_wait_for_the_hub_that_the_bank_has_left() {
+    let mut stalls = 0;
+    for steps in 0..80 {
+        let world = World::new();
+        let linked = Linked::new(&world, 2);
+        let (scheme, north) = (&linked.scheme, linked.scheme.banks[0]);
+        let rows = [("march/000000000000000a", "south"), ("march/000000000000000b", "west")]
+            .map(|(id, to)| Order { may_wait: true, ..order_to(id, to, 1, 5) });
+        north.pay_rows(rows.to_vec());
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(linked.centres[0].kernel, scheme.kernels[0]);
+        world.advance(Duration::from_secs(2));
+        linked.send_through(0, 1);
+        world.advance(A_WHILE);
+        let repeat = || rows.clone().map(|row| fate(north.pay_row(row, None).wait()));
+        if repeat() == ["later: under_way"; 2] && scheme.ledgers[0].balance(1).wait().unwrap().held == 0 {
+            if steps % 2 == 0 {
+                world.heal();
+                world.advance(5 * A_WHILE);
+                linked.send_through(0, 0);
+                world.advance(A_WHILE);
+                assert_eq!(repeat(), ["committed"; 2], "{steps}");
+            } else {
+                north.cancel(1, &rows[0].id).wait().unwrap();
+                assert_eq!(repeat(), ["refunded cancelled", "committed"], "{steps}");
+            }
+            stalls += 1;
+        }
+    }
+    assert_eq!(stalls, 0, "each waits for the other");
+}
