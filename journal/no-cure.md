@@ -40,6 +40,7 @@ Four more need no second run:
 
 | Claim | The cure that the reader found |
 |---|---|
+| Nothing can give again what a vat of 0.7 gave | That stands for a kernel of 0.7. A later kernel has the token and the object's bytes, and sees the object revoked. It could list those, for the upgraded vat to honour in the first restore after the pin, before which no recovery can have skipped the log. That would cure desks, readers and plain tellers; the bytes of a mandate or a party lack some of its terms. Not built: it is E21. |
 | A lost key cannot be told from a new one | Its client knows. A repeat now [carries the age](bugs/lost-key-looked-unused.md) of its first try. It stands for a bare key. |
 | A rolled-back disk cannot name where histories part | "Nothing is shared" is always safe while nothing is pruned, and a running hash in each cursor would prove an earlier one. |
 | A line's time is lost beside its escrow | A witness or the other ledger has the try, and lines could be dated by the decision that is sealed there. |

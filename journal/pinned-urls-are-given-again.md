@@ -48,7 +48,15 @@ whose refusal a restore had lost, could have released other legs. The tries of a
 
 **What 0.7 gave out.** No vat has an index of its gifts, but the kernel has one of its pins. So when a vat first can revive, the kernel reads its URLs once and calls `draw_deed` with each pinned object, and it does so at any later pin of an object with no deed.
 The deed keeps the fingerprint as its ID, by which a backup's twin is revoked. It has a random second one, since 0.7 may use a fingerprint again and then logs that it is not revoked.
-Sending the object's stored bytes as its deed would have needed no call, but has no era. If the disk is lost before that upgrade, [nothing has the facts](no-cure.md).
+Sending the object's stored bytes as its deed would have needed no call, but has no era. If the disk is lost before that upgrade, [the URL dies](no-cure.md).
+
+**Three that still died,** in runs with the real 0.7 program:
+
+| Case | Cause | Fix |
+|---|---|---|
+| The vats were upgraded before the last copy | Drawing waits for that copy, and only a boot, a deployment or a recorded call looked again | The kernel looks in every turn until it has drawn |
+| It was pinned then, and the backup is of 0.7 | Its deed lacked the shared doubt below, and was never listed again | Its row says so, and the drawing lists it again |
+| A bank or a hub gave a reader before its party was sure | The deed named an era that was about to end, or none | It gets no deed then, so the pin draws one once the party is sure |
 
 ## A backup from before the upgrade
 

@@ -256,7 +256,6 @@ impl Recovery {
         kernel.with_clients(|clients| clients.load(stored_format));
         kernel.with_vats(|vats| vats.seek_unused_code());
         kernel.offer_lost_urls();
-        kernel.deliver_mail();
         Ok(kernel)
     }
 }

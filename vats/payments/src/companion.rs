@@ -348,13 +348,17 @@ pub(crate) fn write(party: Ref, id: u64, note: &impl Serialize) -> Promise<()> {
     party.call("note", (id, note))
 }
 
-/// `make` gets the new reader's ID.
+/// `make` gets the new reader's ID. While the party's era is unknown, or may be about to end, its deed is [drawn](draw_deed) later.
 pub(crate) fn give<T: Object>(place: &Place, make: impl FnOnce(u64) -> T) -> Ref<T> {
-    let deed = Deed { reader: random(), era: place.eras.last().copied() };
-    Ref::with_deed(make(deed.reader), &deed)
+    let (reader, era) = (random(), place.eras.last().copied().filter(|_| place.is_informed()));
+    let given = Ref::new(make(reader));
+    if era.is_some() {
+        Ref::give_deed(given, &Deed { reader, era });
+    }
+    given
 }
 
-/// Answers the kernel's `draw_deed`, for a reader from before version 0.8. `false`, after a pause, while the party has no era.
+/// Answers the kernel's `draw_deed`, for a reader that has none. `false`, after a pause, while the party has no era.
 pub(crate) async fn draw_deed<C: Companion, T: Object>(
     this: Ref<C>,
     given: Ref<T>,
@@ -362,7 +366,7 @@ pub(crate) async fn draw_deed<C: Companion, T: Object>(
 ) -> bool {
     let has_read = await_reading(this).await.is_ok();
     let Some(era) = this.read(|it| it.place().eras.last().copied()).filter(|_| has_read) else {
-        sleep(PATIENCE).await;
+        sleep(if has_read { PATIENCE } else { RETRY }).await;
         return !given.is_own();
     };
     if given.is_own() && Ref::deed::<Deed>(given).is_none() {

@@ -28,6 +28,8 @@ const NONCE_BYTES: usize = 24;
 const ONE_ARGUMENT: u8 = 0x81;
 /// Stands among the doubts for every boot that lacked only lists of release 0.7 from before every pin.
 pub(crate) const DOUBT_OF_0_7: u64 = 0;
+/// In a URL's [row](sources::had_key): its deed was listed while a copy could still run release 0.7.
+const LISTED_EARLY: u64 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pinned {
@@ -76,9 +78,13 @@ impl ClientStep<'_> {
         is_due.then(|| self.db.open_calls.create(key, 0)).is_some()
     }
 
-    /// For a pinned URL. Its deed is listed once the vat has answered.
+    /// For a pinned URL. Its deed is listed once the vat has answered, or at once if it was listed too early.
     pub(crate) fn draw_deed(&mut self, token: Token) {
-        if let Some((object, way)) = self.drawer_of(token)
+        if self.deed_of(token).is_some()
+            && self.db.open_calls.get(&sources::had_key(token)) == Some(&LISTED_EARLY)
+        {
+            self.list_deed(token);
+        } else if let Some((object, way)) = self.drawer_of(token)
             && !self.has_had(token)
         {
             let body = [&[ONE_ARGUMENT], REF_BODY].concat().into();
@@ -117,7 +123,7 @@ impl ClientStep<'_> {
 
     pub(super) fn list_deed(&mut self, token: Token) {
         let Some(pinned) = self.deed_of(token) else { return };
-        self.db.open_calls.put(sources::had_key(token), 0);
+        self.db.open_calls.put(sources::had_key(token), if self.can_draw_deeds() { 0 } else { LISTED_EARLY });
         let mut sealed = [(); 2].map(|()| self.secrets.random_bytes()).concat();
         sealed.truncate(NONCE_BYTES);
         let nonce = XNonce::try_from(&sealed[..]).expect("it has that length");

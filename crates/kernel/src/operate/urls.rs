@@ -84,11 +84,11 @@ impl crate::Kernel {
 
     pub(crate) fn offer_lost_urls(&mut self) {
         self.clients.url_news.borrow_mut().wants_deeds |= self.operator.lost_urls().count > 0;
-        self.draw_earlier_deeds();
     }
 
     /// Asks each vat, once it can give URLs again, for the deeds of those that were pinned before.
     /// It may wait for the disk.
+    #[cold]
     pub(crate) fn draw_earlier_deeds(&mut self) {
         if !ClientStep::of(self).can_draw_deeds() || self.clients.has_drawn_deeds.replace(true) {
             return;
@@ -103,7 +103,10 @@ impl crate::Kernel {
             pinned.extend((url.target.is_some() && url.lease.is_none()).then_some(token));
             is_due
         });
-        pinned.into_iter().filter(|_| is_due).for_each(|token| ClientStep::of(self).draw_deed(token));
+        for token in pinned.into_iter().filter(|_| is_due) {
+            self.with_clients(|clients| clients.draw_deed(token));
+            self.finish_step();
+        }
     }
 
     /// Asks the vats for the objects of those that the store lacks, unless they are `taken_back`. With `None` it only asks again

@@ -44,6 +44,9 @@ impl Kernel {
             }
             return self.eviction_is_due();
         }
+        if !self.clients.has_drawn_deeds.get() {
+            self.draw_earlier_deeds();
+        }
         let until_ns = self
             .stopwatch
             .clock_ns

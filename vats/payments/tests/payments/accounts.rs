@@ -102,6 +102,30 @@ fn a_pinned_reader_from_after_the_backup_is_given_again_unless_it_may_have_been_
 }
 
 #[test]
+fn a_reader_that_was_given_before_the_operators_word_outlasts_the_next_restore_unless_it_was_revoked() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, hub) = (scheme.banks[0], scheme.centre.hub);
+    let backups = scheme.back_up(NORTH | HUB);
+    world.crash(scheme.directory);
+    scheme.restore(&backups);
+    let [revoked, kept] = [(); 2].map(|()| {
+        (world.remote(bank.reader().wait().unwrap()).pin(), world.remote(hub.reader().wait().unwrap()).pin())
+    });
+    scheme.ledgers[0].open_without("directory").wait().unwrap();
+    scheme.centre.escrow.open_without("directory").wait().unwrap();
+    world.restart(scheme.directory);
+    world.advance(4 * A_WHILE);
+    bank.revoke_given(revoked.0.reference()).wait().unwrap();
+    hub.revoke_given(revoked.1.reference()).wait().unwrap();
+    scheme.restore(&backups);
+    world.advance(4 * A_WHILE);
+    let answers =
+        [revoked, kept].map(|(bank, hub)| [bank.currency().wait().is_ok(), hub.window(None).wait().is_ok()]);
+    assert_eq!(answers, [[false; 2], [true; 2]]);
+}
+
+#[test]
 fn controls_outlast_a_restore() {
     let world = World::new();
     let scheme = Scheme::new(&world);

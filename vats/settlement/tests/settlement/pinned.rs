@@ -278,26 +278,36 @@ fn what_a_party_gave_before_its_operators_word_outlasts_the_next_restore_unless_
 
 #[test]
 fn what_0_7_gave_after_the_backup_comes_back_if_its_vat_was_upgraded_before_the_loss() {
-    for is_upgraded in [true, false] {
-        let world = sandboxed();
-        let market = Enrolled::of(Market::new(&world, ESCROW_0_7, LEDGER_0_7));
-        let upgrade = || {
-            world.upgrade(market.hub, "escrow", vatkeep_vats::ESCROW, ()).unwrap();
-            world.upgrade(market.banks[0], "ledger", vatkeep_vats::LEDGER, ()).unwrap();
-            world.advance(4 * A_WHILE);
-        };
-        let backups = back_up(&world, &[market.hub, market.banks[0]]);
-        let [revoked, kept] = [(); 2].map(|()| market.new_teller());
-        let mandates = ["revoked", "kept"].map(|name| market.new_mandate(name));
-        let desk = world.remote(market.escrow.desk().wait().unwrap());
-        is_upgraded.then(upgrade);
-        desk.pin();
-        market.escrow.revoke_teller(revoked).wait().unwrap();
-        market.ledgers[0].revoke_mandate("revoked").wait().unwrap();
-        restore(&world, &backups);
-        upgrade();
-        assert!(!market.pays("a", revoked, 1) && !market.pays("theft", kept, 2));
-        assert_eq!([market.pays("b", kept, 1), desk.status("b").wait().is_ok()], [is_upgraded; 2]);
-        assert_eq!(mandates.map(|it| world.remote(it).address().wait().is_ok()), [false, is_upgraded]);
-    }
+    assert_eq!([true, false].map(outlasts_a_restore), [[true; 3], [false; 3]]);
+}
+
+#[test]
+#[should_panic = "a pinned URL has died"]
+fn known_issue_what_a_vat_of_0_7_gave_on_an_upgraded_kernel_dies_in_a_restore() {
+    assert_eq!(outlasts_a_restore(false), [true; 3], "a pinned URL has died");
+}
+
+/// Whether a teller, a desk and a mandate of 0.7 do.
+fn outlasts_a_restore(is_upgraded: bool) -> [bool; 3] {
+    let world = sandboxed();
+    let market = Enrolled::of(Market::new(&world, ESCROW_0_7, LEDGER_0_7));
+    let upgrade = || {
+        world.upgrade(market.hub, "escrow", vatkeep_vats::ESCROW, ()).unwrap();
+        world.upgrade(market.banks[0], "ledger", vatkeep_vats::LEDGER, ()).unwrap();
+        world.advance(4 * A_WHILE);
+    };
+    let backups = back_up(&world, &[market.hub, market.banks[0]]);
+    let [revoked, kept] = [(); 2].map(|()| market.new_teller());
+    let mandates = ["revoked", "kept"].map(|name| market.new_mandate(name));
+    let desk = world.remote(market.escrow.desk().wait().unwrap());
+    is_upgraded.then(upgrade);
+    desk.pin();
+    market.escrow.revoke_teller(revoked).wait().unwrap();
+    market.ledgers[0].revoke_mandate("revoked").wait().unwrap();
+    restore(&world, &backups);
+    upgrade();
+    assert!(!market.pays("a", revoked, 1) && !market.pays("theft", kept, 2));
+    let [of_revoked, of_kept] = mandates.map(|it| world.remote(it).address().wait().is_ok());
+    assert!(!of_revoked);
+    [market.pays("b", kept, 1), desk.status("b").wait().is_ok(), of_kept]
 }
