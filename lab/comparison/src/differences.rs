@@ -13,6 +13,8 @@ pub struct Difference<'a> {
     pub path: Vec<String>,
     pub old: &'a Json,
     pub new: &'a Json,
+    /// All that the second run saw.
+    run: &'a [Seen],
 }
 
 pub struct Known {
@@ -34,12 +36,22 @@ pub const KNOWN: [Known; 3] = [
         reason: "an old repeat of another escrow's refund is listed only there, since it may be of one that this has pruned",
         covers: |found| {
             let is_repeat = |row: &Json| row["code"] == "refunded_before" && row["payer"].is_object();
-            found.what.ends_with("outcomes")
+            let is_listed_by_the_other = |page: &Seen| {
+                lister(&page.what).is_some_and(|it| Some(it) != lister(found.what))
+                    && page.value[found.field()][0]["outcome"] == "refunded"
+            };
+            lister(found.what).is_some()
                 && found.new.is_null()
                 && found.old.as_array().is_some_and(|rows| rows.len() == 1 && is_repeat(&rows[0]))
+                && found.run.iter().any(is_listed_by_the_other)
         },
     },
 ];
+
+/// The escrow whose outcomes a page has.
+fn lister(what: &str) -> Option<&str> {
+    what.strip_suffix(" outcomes")?.rsplit(' ').next()
+}
 
 impl Difference<'_> {
     fn field(&self) -> &str {
@@ -53,17 +65,17 @@ impl Difference<'_> {
 
 impl fmt::Display for Difference<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { what, path, old, new } = self;
+        let Self { what, path, old, new, .. } = self;
         write!(f, "{what}\n  at /{}\n  0.7.0: {old}\n  today: {new}", path.join("/"))
     }
 }
 
 pub fn between<'a>(old: &'a [Seen], new: &'a [Seen]) -> Vec<Difference<'a>> {
     assert_eq!(old.len(), new.len(), "both runs play one script");
-    let mut found = Vec::new();
+    let (mut found, run) = (Vec::new(), new);
     for (old, new) in old.iter().zip(new) {
         descend(
-            Difference { what: &old.what, path: Vec::new(), old: &old.value, new: &new.value },
+            Difference { what: &old.what, path: Vec::new(), old: &old.value, new: &new.value, run },
             &mut found,
         );
     }
@@ -73,7 +85,7 @@ pub fn between<'a>(old: &'a [Seen], new: &'a [Seen]) -> Vec<Difference<'a>> {
 fn descend<'a>(whole: Difference<'a>, found: &mut Vec<Difference<'a>>) {
     let mut visit = |step: String, old: &'a Json, new: &'a Json| {
         let path = whole.path.iter().cloned().chain([step]).collect();
-        descend(Difference { what: whole.what, path, old, new }, found);
+        descend(Difference { what: whole.what, path, old, new, run: whole.run }, found);
     };
     match (whole.old, whole.new) {
         (old, new) if old == new => {}

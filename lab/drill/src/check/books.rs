@@ -187,7 +187,7 @@ fn is_unlimited(run: &Run, record: &LedgerRecord, account: u64) -> bool {
 }
 
 /// A recovery writes its lines escrow by escrow, so those go by their times. Where a time is in doubt, a credit comes first.
-fn in_first_order(record: &LedgerRecord) -> Vec<&Entry> {
+fn in_first_order(record: &LedgerRecord) -> Vec<usize> {
     let is_recovered = |place: &usize| record.recovered.contains_key(place);
     let turn = |place: &usize| {
         let is_debit = record.entries[*place].3 < 0;
@@ -197,16 +197,21 @@ fn in_first_order(record: &LedgerRecord) -> Vec<&Entry> {
     for run in places.chunk_by_mut(|one, next| is_recovered(one) && is_recovered(next)) {
         run.sort_by_key(turn);
     }
-    places.into_iter().map(|place| &record.entries[place]).collect()
+    places
 }
 
 fn running_balances(run: &Run, record: &LedgerRecord, forgotten: &Credits, findings: &mut Findings) {
     let here = (record.kernel, record.ledger);
     let mut balances = HashMap::<u64, i128>::default();
-    for entry @ &Entry(_, _, account, amount) in in_first_order(record) {
+    for place in in_first_order(record) {
+        let entry @ &Entry(id, _, account, amount) = &record.entries[place];
         let balance = balances.entry(account).or_insert(run.workload.opening_balance.into());
         *balance += i128::from(amount);
-        let credit = forgotten.get(&(record.kernel, record.ledger, account)).unwrap_or(&0);
+        // Any other debit was checked against the books as they are now.
+        let may_predate_the_loss = record.recovered.contains_key(&place)
+            || run.track(id).is_some_and(|track| run.faults.excuses(track, record.kernel));
+        let credit = forgotten.get(&(record.kernel, record.ledger, account));
+        let credit = credit.filter(|_| may_predate_the_loss).unwrap_or(&0);
         let is_fine = *balance + credit >= 0 || amount >= 0 || is_unlimited(run, record, account);
         findings.require(is_fine, 2, "an account was overdrawn", || format!("{entry:?} in ledger {here:?}"));
     }
