@@ -71,11 +71,13 @@ impl ClientStep<'_> {
         self.log.backing().is_upgraded()
     }
 
-    /// Whether this vat has yet to be asked for the deeds that its pinned objects lack. It is taken to be asked now.
-    pub(crate) fn begin_drawing(&mut self, vat: VatId) -> bool {
-        let key = sources::drawn_key(self.vats[vat].row.root);
-        let is_due = self.db.open_calls.get(&key).is_none();
-        is_due.then(|| self.db.open_calls.create(key, 0)).is_some()
+    /// Whether this vat has been asked for the deeds that its pinned objects lack. It serves as its own probe.
+    pub(crate) fn has_drawn(&mut self, vat: VatId) -> bool {
+        self.db.open_calls.get(&sources::drawn_key(self.vats[vat].row.root)).is_some()
+    }
+
+    pub(crate) fn note_drawn(&mut self, vat: VatId) {
+        self.db.open_calls.create(sources::drawn_key(self.vats[vat].row.root), 0);
     }
 
     /// For a pinned URL. Its deed is listed once the vat has answered, or at once if it was listed too early.

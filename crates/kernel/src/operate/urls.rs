@@ -8,6 +8,7 @@ use std::{
 use vatkeep_wire::Token;
 
 use super::{Closing, Deed, ReferenceId, listings::MAX_PAGE_ROWS, refuse, survey::Survey};
+use crate::waits::Probing;
 use crate::{
     admin::{
         AdminError, CLOSED_LOST, ENDED, ENDED_SOURCES, KEPT, Page, Paging, SETTLED, SHOWN, UrlId, UrlInfo,
@@ -87,23 +88,30 @@ impl crate::Kernel {
     }
 
     /// Asks each vat, once it can give URLs again, for the deeds of those that were pinned before.
-    /// It may wait for the disk.
+    /// It waits for the disk only if there is such a vat.
     #[cold]
     pub(crate) fn draw_earlier_deeds(&mut self) {
-        if !ClientStep::of(self).can_draw_deeds() || self.clients.has_drawn_deeds.replace(true) {
+        let mut due = Vec::new();
+        let find_due = |kernel: &mut Self| {
+            for name in Vec::from_iter(kernel.vats.by_name.keys().cloned()) {
+                let vat = VatStep::of(kernel).reviver(&name).map(|(vat, _)| vat);
+                due.extend(vat.filter(|vat| !ClientStep::of(kernel).has_drawn(*vat)));
+            }
+        };
+        if !ClientStep::of(self).can_draw_deeds() || !self.prefetch(find_due) {
             return;
         }
-        let mut is_due = false;
-        for name in Vec::from_iter(self.vats.by_name.keys().cloned()) {
-            let reviver = VatStep::of(self).reviver(&name);
-            is_due |= reviver.is_some_and(|(vat, _)| ClientStep::of(self).begin_drawing(vat));
+        self.clients.has_drawn_deeds.set(true);
+        if due.is_empty() {
+            return;
         }
+        due.into_iter().for_each(|vat| ClientStep::of(self).note_drawn(vat));
         let mut pinned = Vec::new();
         self.survey().scan_urls(false, Token::default(), |token, url| {
             pinned.extend((url.target.is_some() && url.lease.is_none()).then_some(token));
-            is_due
+            true
         });
-        for token in pinned.into_iter().filter(|_| is_due) {
+        for token in pinned {
             self.with_clients(|clients| clients.draw_deed(token));
             self.finish_step();
         }
