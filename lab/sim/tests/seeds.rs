@@ -167,14 +167,16 @@ fn seeds_with_the_slowest_disk_settle_in_time() {
 }
 
 /// The expected failures among those seeds. Each ends in the known issue below.
-const SHEDDING: [u64; 1] = [1459];
+const SHEDDING: [u64; 1] = [8413];
 
 /// A change to the kernel moves this fault from seed to seed, so it tries several that have the slowest of every setting.
 #[test]
 #[should_panic = "was seen as Rejected(QueueFull, "]
 fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
-    let seeds =
-        [9_382_049, 13_637_777, 33_906_195, 45_525_433, 64_936_173, 84_231_189, 86_472_705, 97_927_387, 1657];
+    let seeds = [
+        8413, 9_382_049, 13_637_777, 33_906_195, 45_525_433, 64_936_173, 84_231_189, 86_472_705, 97_927_387,
+        1657,
+    ];
     for seed in seeds.map(|seed| FIRST_SEED_WITH_CORES + seed) {
         assert_eq!(run_seeds(seed..seed + 1, 3, 1, 1).failures, []);
     }
