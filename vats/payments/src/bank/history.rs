@@ -169,6 +169,11 @@ pub struct History {
 impl History {}
 
 impl History {
+    /// Whether no line has been pruned.
+    pub(super) fn is_whole(&self) -> bool {
+        self.whole_since.is_none()
+    }
+
     pub(super) fn has_shelved_lines(&self) -> bool {
         self.shelf.has_ever_had_rows()
     }

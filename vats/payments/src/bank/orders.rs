@@ -339,7 +339,12 @@ impl Bank {
 
     /// Whether the hub's word is not enough to end an order. One that was never open may repeat a payment whose record is gone.
     pub(super) fn needs_line(&self, order: &Payment, status: &Status) -> bool {
-        status.outcome == Outcome::Committed && (!order.is_open() || self.contested.contains(&order.key()))
+        let may_lack_record =
+            || vatkeep_sdk::kernel_may_have_lost_state() || self.history.read(|it| !it.is_whole());
+        let key = &order.key();
+        status.outcome == Outcome::Committed
+            && (self.contested.contains(key) || !order.is_open() && may_lack_record())
+            && self.known_outcome(key).is_none()
     }
 
     /// Stores an order that is new, and returns what the hub is to get.
