@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from vatkeep import PENDING, Client, Error
 from vatkeep._values import dumps, loads
+from vatkeep.cores import Core
 from vatkeep.payments import Bank, Hub, Screen
 from vatkeep.settlement import Escrow, Ledger, new_id
 
@@ -38,7 +39,7 @@ def load(escrow, payer, payee, accounts, ms):
     return [count, int(1000 * longest)]
 
 
-KINDS = {kind.__name__: kind for kind in [Bank, Escrow, Hub, Ledger, Screen]}
+KINDS = {kind.__name__: kind for kind in [Bank, Core, Escrow, Hub, Ledger, Screen]}
 OPERATIONS = {
     "call": lambda target, method, args, key: client.call(target, method, *args, key=key),
     "read": lambda target, method, args: client.read(target, method, *args),

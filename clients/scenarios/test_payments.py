@@ -36,6 +36,48 @@ def test_each_library_in_turn_uses_one_scheme(tmp_path):
                 recover(party)
 
 
+def test_each_library_in_turn_is_both_banks_core(tmp_path):
+    with Cluster(tmp_path, kernels="banks") as cluster:
+        lines = (line.split()[1].split("=") for line in (tmp_path / "banks.env").read_text().splitlines())
+        refs, cursors = {name: Ref(url) for name, url in lines}, {}
+        for language in COMMANDS:
+            at = [Driver(cluster, language, cluster.addresses(kernel)) for kernel in (1, 2)]
+            banks = [Vat(at[0], "Bank", refs["NORTH"]), Vat(at[1], "Bank", refs["SOUTH"])]
+            for bank in banks:
+                bank.use_core(1)
+            north, south = (Vat(bank.driver, "Core", bank.core()) for bank in banks)
+            payer = Vat(at[0], "Core", banks[0].payer([[1, 1]], ["DE1"]))
+            pay_through_cores(north, south, payer, language, cursors)
+            banks[0].revoke_given(payer.ref)
+            with pytest.raises(Failed):
+                payer.pay({"id": "revoked", "account": 1, "to": "bo@south", "amount": 1})
+
+
+def pay_through_cores(north, south, payer, id, cursors):
+    def answer(core, name, verdict, *call):
+        paying, offers = call[0].driver.begin("typed", call[0].ref, "Core", *call[1:]), []
+        while not offers:
+            page = core.follow(cursors.get(name), None, False)
+            cursors[name], offers = page["next"], [row for row in page["rows"] if row["event"] == "offered"]
+        assert core.answer([{"key": offers[0]["key"]} | verdict]) == ["declined" if verdict else "accepted"]
+        return offers[0]["details"], paying.result()
+
+    assert north.terms() == {"account": 1, "currency": "EUR"}
+    details = {"payer": {"account": "DE1", "name": "अनिता"}, "payee": {"account": "FR2", "name": "Bo"}}
+    details |= {"end_to_end_id": "e2e", "remittance": "किराया", "data": b"\0\xff"}
+    timely = {"account": 1, "deadline": int(1000 * time.time()) + 600_000}
+    order = timely | {"id": id, "to": "@south", "amount": 500, "details": details}
+    offered, paid = answer(south, "south", {}, payer, "pay", order)
+    assert (offered, paid["outcome"]) == (details, "committed")
+    assert [(it["state"], it["amount"], it["details"]) for it in north.look_up(id)] == [
+        ("committed", 500, details)
+    ]
+    offered, paid = answer(
+        north, "north", {"code": "AC04"}, south, "return_payment", timely | {"payment": id}
+    )
+    assert (offered["return_of"], offered["payee"], paid["code"]) == (id, details["payer"], "AC04")
+
+
 def pay(north, south, id, account, later):
     south.set_aliases([{"alias": id, "account": account, "name": "Di Dyer", "reveal": "name_if_close"}])
     assert north.check_payee(f"{id}@south", "Di Dyar") == {"result": "close_match", "name": "Di Dyer"}

@@ -98,8 +98,11 @@ class Cluster(ExitStack):
 
     def kill(self, slot: int) -> None:
         self.signal(slot, signal.SIGKILL)
+        eventually(lambda: not self.is_running(slot))
+
+    def is_running(self, slot: int) -> bool:
         status = [PROGRAM, "--dir", self.slots[slot]["dir"], "status"]
-        eventually(lambda: b"not running" in subprocess.run(status, capture_output=True).stderr)
+        return b"not running" not in subprocess.run(status, capture_output=True).stderr
 
     def restart(self, slot: int, settings: str = "") -> None:
         """Starts a slot that was killed, with `settings` added to its kernel.toml."""

@@ -2,6 +2,7 @@
 
 import type { Entry, Feed, Integer, Page, Party } from "./settlement.js";
 import { Typed } from "./typed.js";
+import type { Ref } from "./values.js";
 
 export interface Alias {
   alias: string;
@@ -15,6 +16,17 @@ export interface Alias {
 export interface Checked {
   result: "match" | "close_match" | "no_match" | "unchecked";
   name?: string;
+}
+
+/** Up to 8,192 bytes in all. Accounts are text, such as IBANs. */
+export interface Details {
+  payer: { account: string; name: string };
+  payee: { account: string; name: string };
+  end_to_end_id?: string;
+  remittance?: string;
+  data?: Uint8Array;
+  /** Only `returnPayment` sets it. */
+  return_of?: string;
 }
 
 export interface Order {
@@ -31,6 +43,10 @@ export interface Order {
   queue?: { deadline: number; priority?: number };
   /** If funds are short, fail and leave the ID unused. */
   may_wait?: boolean;
+  /** No commit is decided after it. */
+  deadline?: number;
+  /** With these it goes to `@BANK`, and is first offered to that one's core. */
+  details?: Details;
 }
 
 export interface Payment {
@@ -57,6 +73,9 @@ export interface Return {
   part?: number;
   reference?: string;
   payer?: Party;
+  /** Needed if the first payment had details. */
+  deadline?: number;
+  details?: Details;
 }
 
 export interface RequestToPay<Int = Integer> {
@@ -95,6 +114,24 @@ export interface SettlementWindow {
 export class Bank extends Typed {
   join(hub: string): Promise<null> {
     return this.call("join", hub);
+  }
+
+  useCore(account: Integer): Promise<null> {
+    return this.call("use_core", account);
+  }
+
+  /** For a `Core`. */
+  core(): Promise<Ref> {
+    return this.call("core");
+  }
+
+  /** It has only `pay`. With `holders`, it pays only from those accounts of a core. */
+  payer(accounts: [Integer, Integer][], holders?: string[]): Promise<Ref> {
+    return this.call("payer", accounts, holders);
+  }
+
+  revokeGiven(given: Ref): Promise<null> {
+    return this.call("revoke_given", given);
   }
 
   setAliases(aliases: Alias[]): Promise<null> {

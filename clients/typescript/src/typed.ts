@@ -27,7 +27,7 @@ export abstract class Typed {
 }
 
 function widen<T>(value: T): T {
-  if (typeof value !== "object" || value === null) return value;
+  if (typeof value !== "object" || value === null || value instanceof Uint8Array) return value;
   for (const [name, field] of Object.entries(value)) {
     if (typeof field === "number" && WIDE.has(name)) Object.assign(value, { [name]: BigInt(field) });
     else widen(field);

@@ -3,7 +3,7 @@
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 
-import { Bank, Client, Escrow, Hub, Ledger, newId, PENDING, Screen, VatkeepError } from "vatkeep";
+import { Bank, Client, Core, Escrow, Hub, Ledger, newId, PENDING, Screen, VatkeepError } from "vatkeep";
 import { decode, encode } from "./node_modules/vatkeep/dist/values.js";
 
 const [timeoutMs, authority, ...addresses] = process.argv.slice(2);
@@ -56,7 +56,7 @@ const operations = {
   teller: (escrow, name, last) => new Escrow(client, escrow).teller(name, [[1, last]]),
   status: (escrow, id) => new Escrow(client, escrow).status(id),
   typed: (ref, kind, method, ...args) => {
-    const vat = new { Bank, Escrow, Hub, Ledger, Screen }[kind](client, ref);
+    const vat = new { Bank, Core, Escrow, Hub, Ledger, Screen }[kind](client, ref);
     return vat[method.replace(/_(.)/g, (_, letter) => letter.toUpperCase())](...args);
   },
   settle,

@@ -62,9 +62,23 @@ impl Line {
             )*};
         }
         methods!(
+            "Core",
+            vatkeep_client::cores::Core(client(), target),
+            terms(),
+            pay(&self.arg(3)),
+            return_payment(&self.arg(3)),
+            follow(maybe(3).as_deref(), self.arg(4), self.arg(5)),
+            answer(&self.arg::<Vec<_>>(3)),
+            look_up(&text(3))
+        );
+        methods!(
             "Bank",
             Bank(client(), target),
             join(&text(3)),
+            use_core(self.arg(3)),
+            core(),
+            payer(&self.arg::<Vec<_>>(3), self.arg::<Option<Vec<_>>>(4).as_deref()),
+            revoke_given(self.arg(3)),
             set_aliases(&self.arg::<Vec<_>>(3)),
             remove_aliases(&self.arg::<Vec<_>>(3)),
             check_payee(&text(3), maybe(4).as_deref()),

@@ -20,6 +20,7 @@ mod admin;
 mod ages;
 mod client;
 mod connection;
+pub mod cores;
 mod dial;
 mod holding;
 mod leader;

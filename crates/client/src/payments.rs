@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Client, Error, Ref,
+    cores::Details,
     settlement::{Entry, Page, Party},
 };
 
@@ -74,11 +75,28 @@ pub struct Order {
     /// If funds are short, fail and leave the ID unused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_wait: bool,
+    /// No commit is decided after it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<u64>,
+    /// With these it goes to `@BANK`, and is first offered to that one's core.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub details: Option<Details>,
 }
 
 impl Order {
     pub fn new(id: String, account: u64, to: Payee, amount: i64) -> Self {
-        Self { id, account, to, amount, reference: None, name: None, queue: None, may_wait: false }
+        Self {
+            id,
+            account,
+            to,
+            amount,
+            reference: None,
+            name: None,
+            queue: None,
+            may_wait: false,
+            deadline: None,
+            details: None,
+        }
     }
 }
 
@@ -121,6 +139,11 @@ pub struct Return {
     pub part: Option<u32>,
     pub reference: Option<String>,
     pub payer: Option<Party>,
+    /// Needed if the first payment had details.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub details: Option<Details>,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -229,6 +252,24 @@ impl Bank {
     /// Sends through `hub` from now on, and answers all of a scheme's `hubs`.
     pub async fn join_scheme(&self, hub: &str, hubs: &[String]) -> Result<(), Error> {
         self.0.call(self.1, "join_scheme", &(hub, hubs)).await
+    }
+
+    pub async fn use_core(&self, account: u64) -> Result<(), Error> {
+        self.0.call(self.1, "use_core", &(account,)).await
+    }
+
+    /// For a [`Core`](crate::cores::Core).
+    pub async fn core(&self) -> Result<Ref, Error> {
+        self.0.call(self.1, "core", &()).await
+    }
+
+    /// It has only `pay`. With `holders`, it pays only from those accounts of a core.
+    pub async fn payer(&self, accounts: &[(u64, u64)], holders: Option<&[String]>) -> Result<Ref, Error> {
+        self.0.call(self.1, "payer", &(accounts, holders)).await
+    }
+
+    pub async fn revoke_given(&self, given: Ref) -> Result<(), Error> {
+        self.0.call(self.1, "revoke_given", &(given,)).await
     }
 
     pub async fn set_aliases(&self, aliases: &[Alias]) -> Result<(), Error> {

@@ -1,6 +1,7 @@
 //! The example escrow and ledger vats, swaps on them, and what every balance must then be.
 
 mod by_name;
+mod cores;
 mod elsewhere;
 mod file;
 mod protocols;
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 pub use by_name::Scheme;
+pub use cores::Cores;
 pub use protocols::{Protocol, Protocols};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::bank::Scheme;
+use crate::bank::{Cores, Scheme};
 use crate::report::Report;
 use crate::rig;
 use crate::settle::hold_by;
@@ -27,6 +27,9 @@ pub struct Args {
     /// Of 100 payments, how many give an account's number in place of an alias and a name.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(..=100))]
     by_number: u32,
+    /// Pay with details in place of that, and have the payee's core accept each at once.
+    #[arg(long)]
+    cores: bool,
     /// Over all the banks, each with an alias. They are drawn by Zipf 0.99 within each.
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..))]
     accounts: u64,
@@ -52,15 +55,23 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let rig = args.upkeep.rig(&rig, all.end).await?;
     let start = Instant::now();
     let scheme = Scheme::open(&rig, args.hubs.into(), args.accounts.div_ceil(args.banks.into())).await?;
+    let cores = if args.cores { Some(Cores::start(&scheme).await?) } else { None };
     report.figure("set_up_s", s_since(start));
     rig.quiet(all.clone()).await?;
 
     let upkeep = args.upkeep.start(&scheme.books, Some(&scheme)).await?;
     let (cranks_before, paying, by_number) = (rig.cranks().await?, scheme.clone(), args.by_number);
+    let offering = cores.clone();
     let pay = move |rng: &mut SmallRng| {
         let (scheme, deal) = (paying.clone(), paying.books.draw(rng, 1));
         let is_by_number = rng.random_ratio(by_number, 100);
-        async move { scheme.pay(&deal, is_by_number).await.map(|()| true) }
+        let cores = offering.clone();
+        async move {
+            match cores {
+                Some(cores) => cores.pay(&deal).await.map(|()| true),
+                None => scheme.pay(&deal, is_by_number).await.map(|()| true),
+            }
+        }
     };
     let warm_up = args.upkeep.warm_up(args.seconds);
     let cpu_of_each = async |after| {
@@ -98,6 +109,9 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     report.figure("lone_p50_ms", Waits::from_iter(waits).percentile(50.0));
     report.figure("max_rss_mib", rig.peak_rss_mib(all));
     scheme.books.check().await?;
+    if let Some(cores) = cores {
+        cores.check().await?;
+    }
     rig.check_tables().await?;
     rig.stop().await
 }

@@ -108,8 +108,11 @@ struct Notes {
 #[record]
 #[derive(Clone)]
 pub struct Deed {
-    reader: u64,
+    pub(crate) reader: u64,
     era: Option<u64>,
+    /// What a bank has given, if it is no reader.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "gift")]
+    pub(crate) gift: Option<crate::bank::Gift>,
 }
 
 #[record]
@@ -348,12 +351,16 @@ pub(crate) fn write(party: Ref, id: u64, note: &impl Serialize) -> Promise<()> {
     party.call("note", (id, note))
 }
 
+pub(crate) fn deed(place: &Place, gift: Option<crate::bank::Gift>) -> Deed {
+    Deed { reader: random(), era: place.eras.last().copied(), gift }
+}
+
 /// `make` gets the new reader's ID. While the party's era is unknown, or may be about to end, its deed is [drawn](draw_deed) later.
 pub(crate) fn give<T: Object>(place: &Place, make: impl FnOnce(u64) -> T) -> Ref<T> {
     let (reader, era) = (random(), place.eras.last().copied().filter(|_| place.is_informed()));
     let given = Ref::new(make(reader));
     if era.is_some() {
-        Ref::give_deed(given, &Deed { reader, era });
+        Ref::give_deed(given, &Deed { reader, era, gift: None });
     }
     given
 }
@@ -370,7 +377,7 @@ pub(crate) async fn draw_deed<C: Companion, T: Object>(
         return !given.is_own();
     };
     if given.is_own() && Ref::deed::<Deed>(given).is_none() {
-        Ref::give_deed(given, &Deed { reader: given.read(id_of), era: Some(era) });
+        Ref::give_deed(given, &Deed { reader: given.read(id_of), era: Some(era), gift: None });
     }
     true
 }
@@ -395,7 +402,7 @@ pub(crate) async fn take_back<C: Companion, T: Object>(
 pub(crate) async fn revive<C: Companion, T: Object>(
     this: Ref<C>,
     deed: &Deed,
-    make: impl FnOnce(u64) -> T,
+    make: impl FnOnce() -> Ref<T>,
 ) -> Option<Result<Option<Ref<T>>>> {
     if await_reading(this).await.is_err() {
         sleep(RETRY).await;
@@ -408,7 +415,7 @@ pub(crate) async fn revive<C: Companion, T: Object>(
         let why = "the vat cannot tell whether this was revoked, since it lacks the log of that time";
         return Some(Err(why.into()));
     }
-    Some(Ok(Some(Ref::with_deed(make(deed.reader), deed))))
+    Some(Ok(Some(make())))
 }
 
 /// Serves a reader with its vat's root, unless it is revoked meanwhile, or was in a history that was lost.

@@ -16,6 +16,10 @@ pub use bank::{
     Alias, Bank, BankCalls, BankReader, BankReaderCalls, Hubs, Line, Notice, NoticePage, Order, Payee,
     Payment, Period, Queueing, Request, RequestStatus, Return, Reveal, Statement,
 };
+pub use bank::{
+    Core, CoreCalls, CorePage, CorePayment, CoreRow, CoreTerms, Details, Direction, Event, Party, Payer,
+    PayerCalls, State, Verdict,
+};
 pub use hub::{Hub, HubCalls, HubReader, HubReaderCalls, Netted, Position, Window};
 pub use messages::{Checked, Likeness, Outcome, RequestState, Side};
 pub use screen::{Agreed, Screen, ScreenCalls};

@@ -45,7 +45,7 @@ impl<T: Data> Outlet<T> {
 /// What is still to come of a list's answer.
 #[record(compact)]
 #[derive(Clone, Copy)]
-pub(crate) struct Parts {
+pub struct Parts {
     pub next: Promise,
     is_first: bool,
 }

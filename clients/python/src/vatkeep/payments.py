@@ -6,7 +6,7 @@ from typing import Literal, TypedDict, cast
 
 from ._client import Client
 from ._values import Ref
-from .settlement import Entry, Party
+from .settlement import Accounts, Entry, Party
 
 
 class _Alias(TypedDict):
@@ -38,6 +38,27 @@ class Queueing(_Queueing, total=False):
     priority: int
 
 
+class Holder(TypedDict):
+    """`account` is text, such as an IBAN."""
+
+    account: str
+    name: str
+
+
+class _Details(TypedDict):
+    payer: Holder
+    payee: Holder
+
+
+class Details(_Details, total=False):
+    """Up to 8,192 bytes in all. Only `return_payment` sets `return_of`."""
+
+    end_to_end_id: str | None
+    remittance: str | None
+    data: bytes
+    return_of: str
+
+
 class _Terms(TypedDict):
     id: str
     account: int
@@ -55,6 +76,8 @@ class Order(_Order, total=False):
     name: str
     queue: Queueing
     may_wait: bool
+    deadline: int
+    details: Details
 
 
 class _Payment(_Terms):
@@ -88,6 +111,8 @@ class Return(_Return, total=False):
     part: int
     reference: str
     payer: Party
+    deadline: int
+    details: Details
 
 
 class _Request(_Terms):
@@ -186,6 +211,20 @@ class Bank:
 
     def join(self, hub: str) -> None:
         self.client.call(self.ref, "join", hub)
+
+    def use_core(self, account: int) -> None:
+        self.client.call(self.ref, "use_core", account)
+
+    def core(self) -> Ref:
+        """For `vatkeep.cores.Core`."""
+        return cast(Ref, self.client.call(self.ref, "core"))
+
+    def payer(self, accounts: Accounts, holders: Sequence[str] | None = None) -> Ref:
+        """It has only `pay`. With `holders`, it pays only from those accounts of a core."""
+        return cast(Ref, self.client.call(self.ref, "payer", accounts, holders))
+
+    def revoke_given(self, given: Ref) -> None:
+        self.client.call(self.ref, "revoke_given", given)
 
     def set_aliases(self, aliases: Sequence[Alias]) -> None:
         self.client.call(self.ref, "set_aliases", aliases)

@@ -42,6 +42,7 @@ class Settlement(_Settlement, total=False):
 
     reference: str
     timeout_ms: int
+    deadline: int
     when: Ref
     note: bytes
     wait_until: Literal["applied", "decided"]

@@ -215,7 +215,14 @@ async fn accounts_and_aliases_are_loaded_once_and_no_customer_is_in_the_record_o
     }
 
     at.ok(r#"call bank remove_aliases '["secret1"]'"#).await;
+    at.ok(r#"call bank payer '[[1, 1]]' '["secret IBAN"]'"#).await;
+    let holder = json!({"account": "secret IBAN", "name": "Secret Name"});
+    let details = json!({"payer": holder, "payee": holder});
+    let order =
+        json!({"id": "p", "account": 1, "to": "@south", "amount": 1, "deadline": 1, "details": details});
+    assert!(at.run(format_args!("call bank pay '{order}'")).await.code != Some(0));
     let record = at.ok("action export").await;
+    assert!(record.contains("bank.pay [") && record.contains("bank.payer ["));
     assert!(record.contains("bank.remove_aliases [10 private bytes]") && record.contains("[8888,100]"));
     assert!(record.contains("failed: Threw") && !record.to_lowercase().contains("secret"));
 }

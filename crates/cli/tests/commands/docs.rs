@@ -168,6 +168,13 @@ async fn the_payments_page_works_as_typed_and_its_tour_nets_what_it_shows() {
 }
 
 #[tokio::test]
+async fn the_cores_page_works_as_typed_and_its_tour_prints_what_it_shows() {
+    let printed = follow("docs/reference/cores.md").await;
+    let page = include_str!("../../../../docs/reference/cores.md");
+    assert!(shown(page).iter().all(|line| printed.contains(line)), "{printed}");
+}
+
+#[tokio::test]
 async fn the_typescript_page_works_as_typed() {
     assert!(follow("docs/reference/typescript.md").await.contains(r#"{"$ref":"http"#));
 }

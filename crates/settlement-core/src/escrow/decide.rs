@@ -40,6 +40,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         let is_held = self.all(Stage::Held);
         match self.due {
             Some(due) if clock.now() > due => self.time_out(),
+            Some(_) if self.terms.deadline_ms().is_some_and(|it| clock.wall_ms() > it) => self.time_out(),
             Some(due) if is_held && self.may_be_late(clock, due) => self.drop_or_let_time_out(clock, due),
             Some(_) if is_held => self.head.state = State::Committing { is_proven: false },
             _ if !is_held && self.parts.iter().all(Part::has_voted) => {

@@ -51,6 +51,10 @@ pub trait Terms {
     fn timeout_ms(&self) -> u64;
     /// By the wall clock.
     fn submitted_ms(&self) -> u64;
+    /// By the wall clock. It is asked of every try that is decided, so it must not unpack the terms.
+    fn deadline_ms(&self) -> Option<u64> {
+        None
+    }
     /// It is asked only of a try that was [begun](Attempt::begin), and not read back.
     fn site(&self, part: usize) -> Site;
     /// Whether an owner that a ledger has named may be stored and passed on.

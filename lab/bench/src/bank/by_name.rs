@@ -9,7 +9,7 @@ use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::sleep;
-use vatkeep_client::{Error, Ref};
+use vatkeep_client::{Client, Error, Ref};
 use vatkeep_rig::examples::{Decision, Refusal};
 
 use super::{Bank, Deal, Escrow, Ledger};
@@ -42,7 +42,7 @@ enum To {
     Account { ledger: String, account: u64 },
 }
 
-fn member(place: usize) -> String {
+pub(super) fn member(place: usize) -> String {
     format!("bank{place}")
 }
 
@@ -50,7 +50,7 @@ fn alias(account: u64) -> String {
     format!("+4470{account:08}")
 }
 
-fn holder(account: u64) -> String {
+pub(super) fn holder(account: u64) -> String {
     format!("Holder Number{account}")
 }
 
@@ -111,6 +111,26 @@ impl Scheme {
 
     /// Pays a swap's payee by alias, with a check of the name, or else by number, under an idempotency key.
     pub async fn pay(&self, deal: &Deal, is_by_number: bool) -> Result<()> {
+        let [(from, account, _), (to, payee, amount)] = deal.legs[..] else { unreachable!("it is a swap") };
+        let (id, bank) = (self.books.ids.draw(), &self.banks[from]);
+        let (address, name) = (To::Alias(format!("{}@{}", alias(payee), member(to))), Some(holder(payee)));
+        let order = Order { id: &id, account, amount, to: address, name };
+        let order = match is_by_number {
+            true => Order { to: To::Account { ledger: member(to), account: payee }, name: None, ..order },
+            false => order,
+        };
+        self.send(&bank.client, bank.url, &id, &order, deal).await
+    }
+
+    /// Checks that the answer is of that swap.
+    pub(super) async fn send(
+        &self,
+        client: &Client,
+        to: Ref,
+        id: &str,
+        order: &impl Serialize,
+        deal: &Deal,
+    ) -> Result<()> {
         #[derive(Debug, Deserialize)]
         struct Payment {
             id: String,
@@ -123,23 +143,16 @@ impl Scheme {
             ledger: String,
             account: u64,
         }
-        let [(from, account, _), (to, payee, amount)] = deal.legs[..] else { unreachable!("it is a swap") };
-        let (id, bank) = (self.books.ids.draw(), &self.banks[from]);
-        let (address, name) = (To::Alias(format!("{}@{}", alias(payee), member(to))), Some(holder(payee)));
-        let order = Order { id: &id, account, amount, to: address, name };
-        let order = match is_by_number {
-            true => Order { to: To::Account { ledger: member(to), account: payee }, name: None, ..order },
-            false => order,
-        };
-        let (mut key, start) = (id.clone(), Instant::now());
+        let (bank, payee, amount) = deal.legs[1];
+        let (mut key, start) = (id.to_owned(), Instant::now());
         let paid: Payment = loop {
-            match bank.client.call_with_key(bank.url, "pay", &(&order,), &key).await {
+            match client.call_with_key(to, "pay", &(order,), &key).await {
                 Err(error) if asks_for_a_repeat(&error) && start.elapsed() < PATIENCE => sleep(POLL).await,
                 answer => break answer?,
             }
             key = self.books.ids.draw();
         };
-        let is_to_payee = paid.payee.ledger == member(to) && paid.payee.account == payee;
+        let is_to_payee = paid.payee.ledger == member(bank) && paid.payee.account == payee;
         ensure!(
             paid.outcome == Decision::Committed && paid.id == id && paid.amount == amount && is_to_payee,
             "payment {id} was answered with {paid:?}"

@@ -69,6 +69,15 @@ impl Order {
         (self.account, self.id.clone())
     }
 
+    pub(super) fn check(&self) -> Result<()> {
+        let may_wait = self.may_wait || self.queue.is_some();
+        ensure!(
+            self.deadline.is_none() || !may_wait,
+            "a payment with a `deadline` has no `queue` or `may_wait`"
+        );
+        check_id(&self.id)
+    }
+
     pub(super) fn mode(&self) -> Mode {
         if self.may_wait { Mode::Offer } else { Mode::Pay }
     }
@@ -123,14 +132,14 @@ pub(super) async fn draft(this: Ref<Bank>, order: &Order) -> Result<Kept> {
         Payment::new(order.key(), resolve(this, order).await?, order.amount, order.reference.clone())?;
     check_ledger(&payment.payee.ledger)?;
     let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
-    Ok(Kept { alias, ..Payment { name: order.name.clone(), ..payment }.into() })
+    Ok(Kept { alias, ..Payment { name: order.name.clone(), deadline: order.deadline, ..payment }.into() })
 }
 
 pub(super) fn check_ledger(name: &str) -> Result<()> {
     check_text("a ledger's name", name, 64)
 }
 
-pub(super) fn check_id(id: &str) -> Result<()> {
+fn check_id(id: &str) -> Result<()> {
     check_text("an ID", id, MAX_ID_BYTES)?;
     for prefix in [requests::PREFIX, returns::PREFIX] {
         ensure!(!id.starts_with(prefix), "an ID cannot begin with `{prefix}`");
@@ -156,7 +165,8 @@ pub(super) async fn receive(
     order: &Order,
     take: impl AsyncFnOnce(Arrival) -> Result<Payment>,
 ) -> Result<Payment> {
-    check_id(&order.id)?;
+    order.check()?;
+    ensure!(order.details.is_none(), "a payroll's row has no `details`");
     let (key, until) = (&order.key(), Moment::now() + ARRIVAL);
     this.update(|bank| {
         bank.spill(key);

@@ -46,6 +46,7 @@ pub(super) struct Slip<'a> {
     pub reference: Option<&'a str>,
     pub name: Option<&'a str>,
     pub may_wait: bool,
+    pub deadline: Option<Time>,
 }
 
 #[derive(Serialize, Deserialize, Default)]
@@ -99,6 +100,8 @@ impl Slip<'_> {
             name: self.name.map(str::to_owned),
             queue: None,
             may_wait: self.may_wait,
+            deadline: self.deadline,
+            details: None,
         }
     }
 
@@ -117,7 +120,7 @@ impl Slip<'_> {
             amount: self.amount,
             reference: self.reference.map(str::to_owned),
             name: self.name.map(str::to_owned),
-            deadline: None,
+            deadline: self.deadline,
             priority: None,
             code,
             reason,

@@ -3,6 +3,7 @@
 mod aliases;
 mod backlog;
 mod clerk;
+mod core;
 mod errand;
 mod history;
 mod hubs;
@@ -30,6 +31,12 @@ mod trips;
 mod turns;
 mod waits;
 
+use self::core::Clearing;
+pub(crate) use self::core::Gift;
+pub use self::core::{
+    Core, CoreCalls, CorePage, CorePayment, CoreRow, CoreTerms, Details, Direction, Event, Party, Payer,
+    PayerCalls, State, Verdict,
+};
 use aliases::Holder;
 pub use aliases::{Alias, Reveal};
 use clerk::Clerk;
@@ -62,7 +69,7 @@ use crate::{
     refusal,
 };
 
-vat!(Bank, BankReader, Clerk, Counter, Errand, History, Notices, Reviver, Surveyor);
+vat!(Bank, BankReader, Clearing, Clerk, Core, Payer, Counter, Errand, History, Notices, Reviver, Surveyor);
 
 pub(crate) const GRANT: &str = "bank";
 const THE_HUB: &str = "the hub";
@@ -210,6 +217,8 @@ pub struct Bank {
     spelt: Option<String>,
     #[serde(default, rename = "backlog")]
     backlog: backlog::Backlog,
+    #[serde(default, rename = "clearing")]
+    clearing: Option<Ref<Clearing>>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -231,6 +240,8 @@ pub(crate) enum Note {
     Cancelled(OrderKey),
     /// The hub that it sends through, and all that it answers.
     JoinScheme(String, Vec<String>),
+    /// Its settlement account.
+    Core(u64),
 }
 
 impl Companion for Bank {
@@ -256,6 +267,7 @@ impl Companion for Bank {
             }
             Note::Load(load, rows) => self.take_load(load, &rows),
             Note::PassedOn(id, account) => self.passed_on.insert(&id, &account),
+            Note::Core(account) => self.take_core(account),
             Note::Void(key) | Note::Cancelled(key) => {
                 self.voided.insert(&key, &());
                 self.nudge(key.0);
@@ -285,6 +297,7 @@ impl Companion for Bank {
 
     fn lack_rows(&mut self, _through: u64) {
         self.history.update(History::note_gap);
+        self.miss_lines();
     }
 
     fn has_revoked(&self, reader: u64) -> bool {
@@ -366,6 +379,7 @@ impl Vat for Bank {
             reviving: None,
             spelt: None,
             backlog: backlog::Backlog::Nothing,
+            clearing: None,
             spellings: Map::new(),
             payroll_payers: Map::new(),
             surveys: Map::new(),
@@ -384,6 +398,7 @@ impl Vat for Bank {
             spent_notes: Map::new(),
             newcomers: Map::new(),
         });
+        Clearing::add_to(this);
         Ref::new(Counter { bank: this }).grant_as(GRANT);
         Ref::revives(Ref::new(Counter { bank: this }));
         this.wake_at_group_end();
@@ -391,6 +406,7 @@ impl Vat for Bank {
     }
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
+        Clearing::add_to(this);
         Ref::revives(Ref::new(Counter { bank: this }));
         this.update(|bank| (bank.reviving, bank.spelt) = (Some((None, None)), Some(String::new())));
         this.read(|bank| bank.history).update(History::note_upgrade);
@@ -410,6 +426,7 @@ impl Vat for Bank {
         match call.method {
             "work" | "work_on" => this.wake_at_group_end(),
             "step" => call.target.cast::<Errand>().wake_at_group_end(),
+            "sweep" => call.target.cast::<Clearing>().wake_at_group_end(),
             "revive" => call.target.cast::<Reviver>().wake_at_group_end(),
             "serve" => call.target.cast::<Clerk>().wake_at_group_end(),
             "paying_many" => clerk::carry(this, call.args.take("trip")?),
@@ -471,6 +488,9 @@ impl Bank {
 
     /// Answers with the outcome, or once the directory has an order for the queue. It may be repeated.
     pub async fn pay(this: Ref<Self>, order: Order) -> Result<Eventual<Payment>> {
+        if order.details.is_some() {
+            return core::pay(this, &order).await;
+        }
         if let Some(trip) =
             this.update(|bank| bank.begin_trip(this, [(0, &order)].into_iter(), Client::Caller))
         {
@@ -485,9 +505,8 @@ impl Bank {
 
     #[batch(pay)]
     async fn pay_many(this: Ref<Self>, batch: Batch<(Order,), Payment>) {
-        let (items, client) = (&batch.items, Client::Batch(batch.answers));
-        let orders = || items.iter().map(|it| (it.place, &it.args.0));
-        if let Some(trip) = this.update(|bank| bank.begin_trip(this, orders(), client)) {
+        let orders = || batch.items.iter().map(|it| (it.place, &it.args.0));
+        if let Some(trip) = Self::take_orders(this, orders, batch.answers) {
             tail!(Self::paying_many(this, trip));
         }
     }
@@ -514,6 +533,7 @@ impl Bank {
         order: Order,
         others: Option<Vec<(u64, String)>>,
     ) -> Result<Payment> {
+        ensure!(order.deadline.is_none(), "a payroll's row has no `deadline`");
         payrolls::receive(this, &order, Some(&others.unwrap_or_default())).await
     }
 
@@ -549,6 +569,9 @@ impl Bank {
     ) -> Result<Option<Payment>> {
         let key = &(account, id);
         check_text("an ID", &key.1, MAX_ID_BYTES)?;
+        if let Some(payment) = core::show(this, key, wait == Some(true)).await? {
+            return Ok(Some(payment));
+        }
         payrolls::probe(this, key).await;
         let payment = orders::show(this, key, wait == Some(true)).await?;
         log::recorded(this, &[log::of_order(key)]).await?;
@@ -575,7 +598,12 @@ impl Bank {
 
     /// Ends a queued payment. If it has been paid first, the answer says so.
     pub async fn cancel(this: Ref<Self>, account: u64, id: String) -> Result<Payment> {
-        let payment = orders::conclude(this, &(account, id), Mode::Void).await?;
+        let key = &(account, id);
+        check_text("an ID", &key.1, MAX_ID_BYTES)?;
+        if let Some(payment) = core::cancel(this, key).await? {
+            return Ok(payment);
+        }
+        let payment = orders::conclude(this, key, Mode::Void).await?;
         if payment.outcome == Outcome::Refunded {
             companion::note(this, &lapsing::note_of_void(this, payment.key()).await).await?;
         }
@@ -671,7 +699,8 @@ impl Bank {
     /// Deletes lines, notices, and the payments and requests that ended before a time. Repeat it until it returns true.
     pub async fn prune(this: Ref<Self>, before: Time) -> Result<bool> {
         ensure!(before <= now(), "that time has yet to come");
-        match this.update(|bank| bank.index_rows() && bank.prune_slice(before)) {
+        match this.update(|bank| bank.index_rows() && bank.prune_slice(before) && bank.prune_details(before))
+        {
             true => lapsing::prune(this, before).await,
             false => Ok(false),
         }
@@ -681,8 +710,47 @@ impl Bank {
         companion::give(&self.place, |id| BankReader { of: (this, id) })
     }
 
-    /// Revokes a reader.
+    /// Has a core keep the bank's accounts, and settle them all through this one of the ledger's.
+    pub async fn use_core(this: Ref<Self>, account: u64) -> Result<()> {
+        core::adopt(this, account).await
+    }
+
+    pub async fn core(this: Ref<Self>) -> Result<Ref<Core>> {
+        core::give(this, Gift::Core).await
+    }
+
+    /// A reference that can only pay, from these ranges of accounts. With `holders`, only from those accounts of a core.
+    pub async fn payer(
+        this: Ref<Self>,
+        accounts: Vec<(u64, u64)>,
+        holders: Option<Vec<String>>,
+    ) -> Result<Ref<Payer>> {
+        core::give(this, Gift::payer(accounts, holders)?).await
+    }
+
+    /// Every payment with details under this ID, in or out.
+    pub async fn look_up(this: Ref<Self>, id: String) -> Result<Vec<CorePayment>> {
+        core::look_up(this, &id).await
+    }
+
+    /// The payments whose details both banks have lost.
+    pub async fn without_details(
+        this: Ref<Self>,
+        after: Option<String>,
+        limit: Option<usize>,
+    ) -> Result<Page<CorePayment, String>> {
+        core::without_details(this, after.as_deref(), limit).await
+    }
+
+    /// Takes one off that list.
+    pub fn dismiss(&self, key: String) -> Result<()> {
+        self.clearing().update(|it| it.dismiss(&key))
+    }
+
+    /// Revokes a reader, a core's reference or a payer.
     pub async fn revoke_given(this: Ref<Self>, given: Ref<BankReader>) -> Result<()> {
+        companion::take_back(this, given.cast::<Core>(), |core| core.of.1, Note::Revoke).await?;
+        companion::take_back(this, given.cast::<Payer>(), |payer| payer.of.1, Note::Revoke).await?;
         companion::take_back(this, given, |reader| reader.of.1, Note::Revoke).await
     }
 
@@ -775,8 +843,12 @@ pub struct Counter {
 async fn called_by_hub(counter: Ref<Counter>) -> Result<Ref<Bank>> {
     let (bank, caller) = (counter.read(|counter| counter.bank), caller());
     be_informed(bank).await?;
+    check_is_hub(bank, caller).map(|()| bank)
+}
+
+fn check_is_hub(bank: Ref<Bank>, caller: Option<String>) -> Result<()> {
     match caller.is_some_and(|it| bank.read(|bank| bank.answers(&it))) {
-        true => Ok(bank),
+        true => Ok(()),
         false => Err(refusal("not_allowed", "that bank has not joined this hub")),
     }
 }
@@ -804,7 +876,11 @@ impl Counter {
 
     async fn give_again(this: Ref<Self>, deed: Deed) -> Result<Option<Ref<BankReader>>> {
         let bank = this.read(|it| it.bank);
-        match companion::revive(bank, &deed, |id| BankReader { of: (bank, id) }).await {
+        let make = || match &deed.gift {
+            Some(gift) => gift.make(bank, &deed).cast(),
+            None => Ref::with_deed(BankReader { of: (bank, deed.reader) }, &deed),
+        };
+        match companion::revive(bank, &deed, make).await {
             Some(answer) => answer,
             None => tail!(Self::give_again(this, deed)),
         }
@@ -817,6 +893,15 @@ impl Counter {
     /// The account of each alias in these packed lists, if it has one, and any name that is given matches.
     pub async fn resolve_all(this: Ref<Self>, lists: Vec<Bytes>) -> Result<Vec<Vec<Option<u64>>>> {
         Ok(called_by_hub(this).await?.read(|bank| bank.accounts_of(&lists)))
+    }
+
+    /// Takes a letter from the bank that the hub calls `from`. One that comes during a restore is sent again.
+    pub fn deliver(&self, from: String, letter: Bytes) -> Result<Bytes> {
+        if !self.bank.read(|bank| bank.place.is_informed()) {
+            return Err(crate::for_now("unavailable", "that bank was restored, and waits for its directory"));
+        }
+        check_is_hub(self.bank, caller())?;
+        core::receive(self.bank, &from, &letter)
     }
 
     pub async fn present(this: Ref<Self>, from: String, demand: Demand) -> Result<RequestState> {

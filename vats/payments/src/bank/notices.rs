@@ -77,6 +77,21 @@ fn signature() -> String {
     format!("{:016x}", crate::digest(&vatkeep_sdk::address()))
 }
 
+pub(super) fn own_cursor(history: u64, number: u64) -> String {
+    format!("{history}-{number}.{}", signature())
+}
+
+/// A history and a number.
+pub(super) fn parse_own_cursor(cursor: &str) -> Result<(u64, u64)> {
+    match cursor.split_once('.') {
+        Some((_, whose)) if whose != signature() => {
+            Err(crate::refusal("bad_cursor", "this cursor is not of this bank's notices"))
+        }
+        Some((place, _)) => parse_cursor(place),
+        None => parse_cursor(cursor),
+    }
+}
+
 impl Notices {
     pub(super) fn new() -> Self {
         Self { identity: random(), ..Self::default() }
@@ -129,14 +144,7 @@ impl Notices {
         if !self.ends.contains(&self.history()) {
             self.ends.insert(&self.history(), &self.last);
         }
-        let after = match after.and_then(|it| it.split_once('.')) {
-            Some((_, whose)) if whose != signature() => {
-                return Err(crate::refusal("bad_cursor", "this cursor is not of this bank's notices"));
-            }
-            Some((place, _)) => Some(place),
-            None => after,
-        };
-        let (history, number) = after.map_or(Ok((0, 0)), parse_cursor)?;
+        let (history, number) = after.map_or(Ok((0, 0)), parse_own_cursor)?;
         let start = self.ends.get(&history).filter(|_| after.is_some()).map(|end| number.min(end));
         let pruned = self.rows.iter().next().map_or(self.last, |(first, _)| first - 1);
         match start {
@@ -173,7 +181,7 @@ pub(super) async fn follow(
             last_shared: is_lost.then_some(start),
             last_shared_at: is_lost.then(|| notices.time_of(start)).flatten(),
             rows,
-            next: Some(format!("{}-{}.{}", notices.history(), next.unwrap_or(notices.last), signature())),
+            next: Some(own_cursor(notices.history(), next.unwrap_or(notices.last))),
             more,
         }
     }))

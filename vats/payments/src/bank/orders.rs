@@ -70,6 +70,12 @@ pub struct Order {
     /// If funds are short, fail and leave the ID unused.
     #[serde(default)]
     pub may_wait: bool,
+    /// No commit is decided after it, by the escrow's clock.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "deadline")]
+    pub deadline: Option<Time>,
+    /// With these it is first offered to the payee's core.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "details")]
+    pub details: Option<super::Details>,
 }
 
 #[record(compact)]
@@ -147,7 +153,7 @@ impl From<Payment> for Kept {
 pub(super) fn check_terms(amount: i64, reference: Option<&str>) -> Result<()> {
     ensure!(amount > 0, "an amount must be above zero");
     ensure!(reference.map_or(0, str::len) <= MAX_TEXT_BYTES, "a reference is at most {MAX_TEXT_BYTES} bytes");
-    Ok(())
+    super::core::check_reference(reference)
 }
 
 pub(super) fn other_terms(id: &str) -> Error {
@@ -167,7 +173,9 @@ pub(super) fn paid_and_pruned(id: &str) -> Error {
 
 /// What is stored of an order that found its ID refunded may be only a repeat's terms, unless it was open before.
 pub(super) async fn with_known_terms(payment: Payment) -> Result<Payment> {
-    let is_guess = payment.code.as_deref() == Some(REFUNDED_BEFORE) && payment.deadline.is_none();
+    let was_open = payment.priority.is_some() || payment.id.starts_with(super::requests::PREFIX);
+    let is_guess =
+        payment.code.as_deref() == Some(REFUNDED_BEFORE) && !(was_open && payment.deadline.is_some());
     if !is_guess {
         return Ok(payment);
     }
@@ -599,7 +607,8 @@ pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Res
 impl Bank {
     /// A payment that has ended for good, by this vat's record or by the statement.
     pub(super) fn known_outcome(&self, key: &OrderKey) -> Option<Payment> {
-        self.stored(key).map(|kept| kept.payment).filter(|it| it.outcome.is_final()).or_else(|| {
+        let own = self.stored(key).map(|kept| kept.payment).filter(|it| it.outcome.is_final());
+        own.or_else(|| self.end_with_details(key)).or_else(|| {
             let mut debits =
                 self.history.read(|history| history.lines_of(&key.1, key.0, super::history::Kind::Debits));
             let amount = debits.iter().try_fold(0_i64, |sum, line| sum.checked_sub(line.amount))?;

@@ -41,6 +41,10 @@ impl BankReader {
         admit(this.read(|it| it.of), async |bank| Bank::payment(bank, account, id, wait).await).await
     }
 
+    pub async fn look_up(this: Ref<Self>, id: String) -> Result<Vec<super::CorePayment>> {
+        admit(this.read(|it| it.of), async |bank| Bank::look_up(bank, id).await).await
+    }
+
     pub async fn queued(
         this: Ref<Self>,
         account: u64,

@@ -42,6 +42,12 @@ pub struct Return {
     /// Needed only if several have paid the account under that ID, or its settlement had four legs or more.
     #[serde(default)]
     pub payer: Option<Side>,
+    /// Needed if the first payment had details, since this is then offered to its payer's core.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "deadline")]
+    pub deadline: Option<Time>,
+    /// By default the first payment's, with its payer and its payee swapped.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "details")]
+    pub details: Option<super::Details>,
 }
 
 impl Bank {
@@ -211,5 +217,9 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
         ));
     }
     let payee = Side { ledger, account: payment.payee.account };
-    orders::send(bank, &Payment { payee, ..payment }.into(), Mode::Pay).await
+    let payment = Payment { payee, ..payment };
+    match super::core::is_offered(bank, terms) {
+        true => super::core::pay_return(bank, terms, &payment).await,
+        false => orders::send(bank, &Payment { deadline: terms.deadline, ..payment }.into(), Mode::Pay).await,
+    }
 }

@@ -108,7 +108,9 @@ fn ledger_of(order: &Order) -> Option<&str> {
 }
 
 fn slip_of(seat: u8, order: &Order) -> Option<Slip<'_>> {
-    let Order { id, account, to, amount, reference, name, .. } = order;
+    let Order { id, account, to, amount, reference, name, deadline: None, details: None, .. } = order else {
+        return None;
+    };
     let alias = if let Payee::Alias(alias) = to { Some(alias.as_str()) } else { None };
     let (account, amount, reference, name) = (*account, *amount, reference.as_deref(), name.as_deref());
     check_terms(amount, reference).ok().filter(|()| name.map_or(0, str::len) <= MAX_TEXT_BYTES)?;
@@ -122,6 +124,7 @@ fn slip_of(seat: u8, order: &Order) -> Option<Slip<'_>> {
         reference,
         name,
         may_wait: true,
+        deadline: None,
     })
 }
 

@@ -99,7 +99,9 @@ impl Trip {
 
 /// An order as a lot has it, and its payee's account if it gives that. `None` if it needs more, or is refused.
 fn slip_of(seat: u8, order: &Order) -> Option<(Slip<'_>, u64)> {
-    let Order { id, account, to, amount, reference, name, queue: None, may_wait } = order else {
+    let Order { id, account, to, amount, reference, name, queue: None, may_wait, deadline, details: None } =
+        order
+    else {
         return None;
     };
     let (alias, ledger, payee) = match to {
@@ -108,10 +110,13 @@ fn slip_of(seat: u8, order: &Order) -> Option<(Slip<'_>, u64)> {
         Payee::Account { .. } => return None,
     };
     let (reference, name) = (reference.as_deref(), name.as_deref());
-    intake::check_id(id).and(check_terms(*amount, reference)).and(intake::check_ledger(ledger)).ok()?;
+    order.check().and(check_terms(*amount, reference)).and(intake::check_ledger(ledger)).ok()?;
     let is_plain = payrolls::payroll_of(id).is_none() && name.map_or(0, str::len) <= MAX_TEXT_BYTES;
     let (account, amount, may_wait) = (*account, *amount, *may_wait);
-    is_plain.then_some((Slip { seat, id, account, alias, ledger, amount, reference, name, may_wait }, payee))
+    is_plain.then_some((
+        Slip { seat, id, account, alias, ledger, amount, reference, name, may_wait, deadline: *deadline },
+        payee,
+    ))
 }
 
 /// One crank's work on a lot.
@@ -365,7 +370,7 @@ impl<'a, 'b> Round<'a, 'b> {
                 payee: Side { ledger: slip.ledger.to_owned(), account: progress.payee },
                 amount: slip.amount,
                 reference: slip.reference.map(str::to_owned),
-                deadline: None,
+                deadline: slip.deadline,
                 mode: if slip.may_wait { Mode::Offer } else { Mode::Pay },
             }
         }));

@@ -23,7 +23,7 @@ const THE_ESCROW: &str = "the escrow";
 
 /// As the escrow takes it.
 #[record]
-struct Listed(String, (u8, u64), (u8, u64), i64, Option<String>, u64, bool);
+struct Listed(String, (u8, u64), (u8, u64), i64, Option<String>, u64, bool, Option<Time>);
 
 /// As the escrow gives it.
 #[record]
@@ -195,7 +195,7 @@ impl TransferRound {
         for (nth, Caller { transfers, tellers, outlet, .. }) in (0..).zip(&mut callers) {
             let (own, mut alone) = (tellers[0], Vec::new());
             for (place, transfer) in (0..).zip(unpack::<Vec<Transfer>>(transfers)) {
-                let Terms { is_void, account, amount, reference, timeout_ms, may_wait } =
+                let Terms { is_void, account, amount, reference, timeout_ms, may_wait, deadline } =
                     Terms::of(&transfer, transfer.time_to_pay(left.0));
                 let teller = if is_void { own } else { tellers[1 + usize::from(place)] };
                 if own == NONE || teller == NONE || transfer.amount <= 0 {
@@ -203,7 +203,16 @@ impl TransferRound {
                     continue;
                 }
                 let (payer, payee) = ((own, transfer.account), (teller, account));
-                list.push(Listed(transfer.id, payer, payee, amount, reference, timeout_ms, may_wait));
+                list.push(Listed(
+                    transfer.id,
+                    payer,
+                    payee,
+                    amount,
+                    reference,
+                    timeout_ms,
+                    may_wait,
+                    deadline,
+                ));
                 places.extend([nth, place]);
                 soonest_ms = soonest_ms.min(timeout_ms);
             }

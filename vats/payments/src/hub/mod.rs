@@ -417,7 +417,9 @@ impl Switch {
 
     async fn give_again(this: Ref<Self>, deed: Deed) -> Result<Option<Ref<HubReader>>> {
         let hub = this.read(|it| it.hub);
-        match companion::revive(hub, &deed, |id| HubReader { of: (hub, id) }).await {
+        match companion::revive(hub, &deed, || Ref::with_deed(HubReader { of: (hub, deed.reader) }, &deed))
+            .await
+        {
             Some(answer) => answer,
             None => tail!(Self::give_again(this, deed)),
         }
@@ -514,6 +516,13 @@ impl Switch {
     pub async fn present(this: Ref<Self>, bank: String, demand: Demand) -> Result<RequestState> {
         let demand = Demand { sender: caller(), ..demand };
         for_member(this, async |hub, own| requests::present(hub, own, &bank, demand).await).await
+    }
+
+    /// Passes on what one bank says to another of payments with details. It keeps no copy, and does not wait.
+    pub async fn relay(this: Ref<Self>, bank: String, letter: Bytes) -> Result<Promise<Bytes>> {
+        let (hub, address) = called(this).await?;
+        let own = hub.read(|hub| hub.names.get(&address)).ok_or_else(|| not_admitted(&address))?;
+        Ok(counter(hub, &bank)?.with_expiry(PATIENCE).deliver(own, letter))
     }
 
     /// Tells a payee's bank that one of its requests has ended.

@@ -33,6 +33,8 @@ struct Settlement {
     reference: Option<String>,
     may_wait: bool,
     id_per_payer: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    deadline: Option<Time>,
 }
 
 #[record]
@@ -58,6 +60,8 @@ pub(super) struct Terms {
     pub reference: Option<String>,
     pub timeout_ms: u64,
     pub may_wait: bool,
+    /// A queued payment has only its timeout, so that an escrow of version 0.7 takes it.
+    pub deadline: Option<Time>,
 }
 
 impl Terms {
@@ -70,7 +74,8 @@ impl Terms {
         };
         let (timeout_ms, may_wait) =
             (pay_within_ms.unwrap_or(TIMEOUT_MS), transfer.mode == Mode::Offer && !is_void);
-        Self { is_void, account, amount, reference, timeout_ms, may_wait }
+        let deadline = transfer.deadline.filter(|_| transfer.mode == Mode::Pay && !is_void);
+        Self { is_void, account, amount, reference, timeout_ms, may_wait, deadline }
     }
 }
 
@@ -247,14 +252,14 @@ async fn settle(
     transfer: &Transfer,
     pay_within_ms: Option<u64>,
 ) -> Result<Status> {
-    let Terms { is_void, account, amount, reference, timeout_ms, may_wait } =
+    let Terms { is_void, account, amount, reference, timeout_ms, may_wait, deadline } =
         Terms::of(transfer, pay_within_ms);
     let legs = vec![
         Leg { ledger: payer, account: transfer.account, amount: -amount },
         Leg { ledger: if is_void { payer } else { payee }, account, amount },
     ];
     let id = transfer.id.clone();
-    let settlement = Settlement { id, legs, timeout_ms, reference, may_wait, id_per_payer: true };
+    let settlement = Settlement { id, legs, timeout_ms, reference, may_wait, id_per_payer: true, deadline };
     let mut settling = escrow.call::<Status>("settle", (&settlement,));
     if timeout(Duration::from_millis(timeout_ms + GRACE_MS), settling).await.is_err() {
         check_has_ended(escrow, own, transfer).await?;

@@ -1,6 +1,7 @@
 mod accounts;
 mod aliases;
 mod answers;
+mod cores;
 mod history;
 mod hubs;
 mod left_by_0_6;
@@ -192,6 +193,8 @@ fn order(id: &str, to: &str, amount: i64) -> Order {
         name: None,
         queue: None,
         may_wait: false,
+        deadline: None,
+        details: None,
     }
 }
 

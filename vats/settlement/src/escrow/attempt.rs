@@ -8,7 +8,9 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::escrow::{self as rules, Answer, Attempt, Bar, Clock, Failure, Site};
 pub(super) use vatkeep_settlement_core::escrow::{Event, Owed, Stage};
 
-use super::{Label, Outcome, Posting, Status, evidence::Delay, replies::Seat, tries::Home};
+use super::{
+    Label, Outcome, Posting, Status, deadline::Deadline, evidence::Delay, replies::Seat, tries::Home,
+};
 use crate::{
     Cause, Refusal, Side,
     cause::Reason,
@@ -32,6 +34,8 @@ pub(super) struct Terms {
     pub is_early: bool,
     pub when_from: Option<String>,
     pub id_per_payer: bool,
+    #[serde(deserialize_with = "Deadline::read", skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<Deadline>,
 }
 
 /// The legs at one ledger.
@@ -66,8 +70,9 @@ impl Terms {
 
     /// As `pack` would. Also says where that has each part's ledger.
     fn pack(&self) -> (Bytes, Vec<Parcel>) {
-        let Self { submitted, parts, reference, timeout_ms, has_when, is_early, when_from, id_per_payer } =
-            self;
+        let Self {
+            submitted, parts, reference, timeout_ms, has_when, is_early, when_from, id_per_payer, ..
+        } = self;
         let (mut packed, mut parcels) = (Vec::with_capacity(128), Vec::with_capacity(parts.len()));
         append(&mut packed, submitted);
         put_count(&mut packed, parts.len());
@@ -77,6 +82,7 @@ impl Terms {
             append(&mut packed, &(named, moves, currency, keeps_terms));
         }
         append(&mut packed, &(reference, timeout_ms, has_when, is_early, when_from, id_per_payer));
+        self.deadline.inspect(|_| append(&mut packed, &self.deadline));
         (packed.into(), parcels)
     }
 }
@@ -98,6 +104,10 @@ impl rules::Terms for Fixed<Terms> {
 
     fn submitted_ms(&self) -> u64 {
         self.submitted.0
+    }
+
+    fn deadline_ms(&self) -> Option<u64> {
+        Deadline::ending(self.packed())
     }
 
     fn site(&self, part: usize) -> Site {

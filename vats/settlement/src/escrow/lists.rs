@@ -8,9 +8,9 @@ use super::{Escrow, Leg, Settlement, Status, Teller};
 const MOST_LISTED: usize = 128;
 
 /// An ID that is its payer's own; that payer and the payee, each as the place of a teller and an account; the amount and the
-/// reference; `timeout_ms` and `may_wait`.
+/// reference; `timeout_ms`, `may_wait` and `deadline`.
 #[record]
-pub struct Listed(String, (u8, u64), (u8, u64), i64, Option<String>, u64, bool);
+pub struct Listed(String, (u8, u64), (u8, u64), i64, Option<String>, u64, bool, Option<Time>);
 
 /// What has become of some of a list's payments, by their places, and the promise of more.
 #[record]
@@ -42,13 +42,13 @@ impl Escrow {
         ensure!(list.iter().all(is_sound), "each payment needs its tellers, and an amount above zero");
         declare_items(list.len());
         let settlements = (0..).zip(list).map(|(place, listed)| {
-            let Listed(id, payer, payee, amount, reference, timeout_ms, may_wait) = listed;
+            let Listed(id, payer, payee, amount, reference, timeout_ms, may_wait, deadline) = listed;
             let leg = |(teller, account): (u8, u64), amount| {
                 Leg::new(tellers[usize::from(teller)], account, amount)
             };
             let legs = vec![leg(payer, -amount), leg(payee, amount)];
             let (timeout_ms, plain) = (Some(timeout_ms), Settlement::new(id, legs));
-            (place, Settlement { timeout_ms, reference, may_wait, id_per_payer: true, ..plain }, ())
+            (place, Settlement { timeout_ms, reference, may_wait, deadline, id_per_payer: true, ..plain }, ())
         });
         let (first, mut ends) = (self.counts.admitted + 1, Vec::new());
         let turn_down =

@@ -14,6 +14,7 @@ mod commits;
 mod connections;
 mod courier;
 mod crowds;
+mod deadline;
 mod evidence;
 mod files;
 mod flight;

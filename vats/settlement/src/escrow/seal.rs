@@ -130,6 +130,7 @@ mod tests {
             is_early: true,
             when_from: None,
             id_per_payer: false,
+            deadline: None,
         };
         let (secret, other, id) = (Secret([1; 48]), Secret([2; 48]), Id::of("x"));
         let sealed = secret.seal(7, &id, &Fixed::new(terms.clone(), pack(&terms)));

@@ -7,6 +7,7 @@ use vatkeep_sdk::{Eventual, prelude::*};
 use super::{
     Desk, Escrow, Settlement, Status, WaitUntil,
     attempt::{Head, Terms, Try},
+    deadline::Deadline,
     flight::{Aloft, Flight},
     known::Known,
     links::{Flow, Link},
@@ -146,6 +147,8 @@ impl Escrow {
         }
         let Settlement { legs, timeout_ms, when, note, wait_until, reference, .. } = settlement;
         let (timeout_ms, has_when) = (timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS), when.is_some());
+        let timeout_ms =
+            settlement.deadline.map_or(timeout_ms, |it| it.0.saturating_sub(now().0).min(timeout_ms));
         let (mut routes, mut memos) = (Routes::default(), Vec::new());
         for (place, leg) in (0..).zip(legs) {
             let (it, currency) =
@@ -175,6 +178,7 @@ impl Escrow {
                 is_early: false,
                 when_from: settlement.when_from.clone(),
                 id_per_payer: settlement.id_per_payer,
+                deadline: settlement.deadline.map(Deadline::at),
             },
             Head {
                 is_early,

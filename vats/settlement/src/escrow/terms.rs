@@ -42,6 +42,9 @@ pub struct Settlement {
     /// The ID is its one paying account's own, so that no other account's settlement can have or take it.
     #[serde(default, deserialize_with = "crate::or_default", skip_serializing_if = "crate::is_default")]
     pub id_per_payer: bool,
+    /// Refund if still undecided when the escrow's wall clock has passed this.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "deadline")]
+    pub deadline: Option<Time>,
 }
 
 /// When `settle` answers.
@@ -103,6 +106,7 @@ impl Settlement {
             may_wait: false,
             when_from: None,
             id_per_payer: false,
+            deadline: None,
         }
     }
 
@@ -124,6 +128,10 @@ impl Settlement {
         ensure!(
             memo_bytes <= MAX_MEMO_BYTES,
             "a settlement's memos are at most {MAX_MEMO_BYTES} bytes in all"
+        );
+        ensure!(
+            self.deadline.is_none() || self.when.is_none(),
+            "a settlement with a `when` has no `deadline`"
         );
         if let Some(address) = &self.when_from {
             ensure!(self.when.is_some(), "`when_from` needs a `when`");

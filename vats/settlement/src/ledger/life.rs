@@ -84,6 +84,7 @@ impl Books for Unheld<'_> {
     fn set_aside(&mut self) -> Result<(), Objection> {
         let Self { ledger, session, share, is_firm, may_wait, .. } = self;
         let scope = session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
+        ledger.check_deadline(share)?;
         ledger.check_doubtful(share)?;
         if *may_wait {
             ledger.check_turn(share)?;

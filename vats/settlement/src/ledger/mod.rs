@@ -8,6 +8,7 @@ mod batch;
 mod connections;
 mod controls;
 mod dates;
+mod deadlines;
 mod door;
 mod exchange;
 mod forget;
@@ -647,6 +648,11 @@ impl Ledger {
     /// For that vat. The account's balance now. If `time` has passed, no later line is dated at or before it.
     pub async fn balance_after(this: Ref<Self>, account: u64, time: Time) -> Result<i64> {
         dates::balance_after(this, account, time).await
+    }
+
+    /// For that vat. Returns a time up to which every [deadline](deadlines) has passed for good.
+    pub async fn pass_deadlines(this: Ref<Self>, account: u64) -> Result<Time> {
+        deadlines::pass(this, account).await
     }
 
     /// For that vat. Those of these lines whose balances, as version 0.7 showed them, may be false.

@@ -51,3 +51,29 @@ fn the_timeout_of_a_deal_that_lacks_a_vote_counts_from_its_condition() {
         market.assert_nothing_frozen();
     }
 }
+
+#[test]
+fn no_commit_is_decided_after_its_deadline_however_the_clock_got_there() {
+    use Outcome::{Committed, Refunded};
+    for (count, (wait_s, jump_s, outcome)) in [1, 40].into_iter().flat_map(|count| {
+        [(9, 0, Committed), (11, 0, Refunded), (1, 8, Committed), (1, 10, Refunded)].map(|case| (count, case))
+    }) {
+        let world = World::new();
+        let market = Market::native(&world);
+        let deadline = Some(world.now() + Duration::from_secs(10));
+        world.cut(market.hub, market.banks[1]);
+        let timely = |nth: u32| Settlement { deadline, ..market.swap(&format!("x{nth}"), 1) };
+        let calls = Vec::from_iter((0..count).map(|nth| market.escrow.settle(timely(nth))));
+        let other = market.escrow.settle(market.swap("other", 1));
+        world.advance(Duration::from_secs(wait_s));
+        world.skew_clock(market.hub, 1000 * jump_s);
+        world.heal();
+        for call in calls {
+            assert_eq!(call.wait().unwrap().outcome, outcome, "{count} after {wait_s} s and {jump_s} s");
+        }
+        assert_eq!(other.wait().unwrap().outcome, Committed);
+        let late = Settlement { deadline: Some(vatkeep_sdk::Time(1)), ..market.swap("late", 1) };
+        assert_eq!(market.escrow.settle(late).wait().unwrap().code, Some(Cause::TimedOut));
+        market.assert_nothing_frozen();
+    }
+}

@@ -6,7 +6,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::paged::Seen;
 use crate::{
-    bank::{Bank, payrolls::payroll_of, requests},
+    bank::{Bank, core::Booked, payrolls::payroll_of, requests},
     companion::unpack_rows,
     messages::Side,
 };
@@ -51,6 +51,21 @@ impl Entry {
     }
 }
 
+impl Seen<'_> {
+    fn booked(&self) -> Option<Booked<'_>> {
+        let Self { id, account, amount, reference, legs, escrow, payer, payee, .. } = *self;
+        Some(Booked {
+            id: id?,
+            account,
+            amount,
+            other: if amount < 0 { payee } else { payer },
+            reference,
+            legs,
+            escrow,
+        })
+    }
+}
+
 impl Bank {
     pub(in crate::bank) fn take_packed(&mut self, packed: &[u8]) {
         let (mut rest, mut lines) = (unpack_rows(packed).peekable(), Vec::with_capacity(AT_ONCE));
@@ -64,6 +79,7 @@ impl Bank {
     fn take_lines(&mut self, lines: &[(Seen<'_>, &[u8])]) {
         self.history.update(|history| history.add_all(lines));
         let lines = || lines.iter().map(|(line, _)| line);
+        self.see_lines(lines().filter_map(Seen::booked));
 
         let debits = || lines().filter(|line| line.amount < 0).filter_map(|line| Some((line, line.id?)));
         let rows = debits().filter(|(_, id)| payroll_of(id).is_some());

@@ -354,6 +354,7 @@ impl Escrow {
             is_early: false,
             when_from: None,
             id_per_payer,
+            deadline: None,
         };
         let head = Head { is_item: true, ..terms.head(Moment::now()) };
         let attempt = Try::new(id, terms, head);

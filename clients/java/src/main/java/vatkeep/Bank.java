@@ -57,7 +57,14 @@ public record Bank(Client client, Ref ref) {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Order(
       String id, long account, Object to, long amount, String reference, String name,
-      Queueing queue, @JsonProperty("may_wait") Boolean mayWait) {
+      Queueing queue, @JsonProperty("may_wait") Boolean mayWait, Long deadline,
+      Core.Details details) {
+    public Order(
+        String id, long account, Object to, long amount, String reference, String name,
+        Queueing queue, Boolean mayWait) {
+      this(id, account, to, amount, reference, name, queue, mayWait, null, null);
+    }
+
     public Order(String id, long account, String to, long amount) {
       this(id, account, to, amount, null, null, null, null);
     }
@@ -67,18 +74,29 @@ public record Bank(Client client, Ref ref) {
     }
 
     public Order withReference(String text) {
-      return new Order(id, account, to, amount, text, name, queue, mayWait);
+      return new Order(id, account, to, amount, text, name, queue, mayWait, deadline, details);
     }
 
     /** Pays only if the alias is in this name. */
     public Order withName(String holder) {
-      return new Order(id, account, to, amount, reference, holder, queue, mayWait);
+      return new Order(
+          id, account, to, amount, reference, holder, queue, mayWait, deadline, details);
     }
 
     /** Waits for funds. */
     public Order queuedUntil(long deadline, int priority) {
       Queueing terms = new Queueing(deadline, priority);
       return new Order(id, account, to, amount, reference, name, terms, mayWait);
+    }
+
+    /** No commit is decided after it. */
+    public Order withDeadline(long time) {
+      return new Order(id, account, to, amount, reference, name, queue, mayWait, time, details);
+    }
+
+    /** It then goes to "@BANK", needs a deadline, and is first offered to that bank's core. */
+    public Order withDetails(Core.Details given) {
+      return new Order(id, account, to, amount, reference, name, queue, mayWait, deadline, given);
     }
   }
 
@@ -107,9 +125,21 @@ public record Bank(Client client, Ref ref) {
   public record Payments(List<Payment> rows, String next) {}
 
   /** A repeat of a part returns nothing more. With a null amount, it is for all that is left. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Return(
       String payment, long account, Long amount, Integer part, String reference,
-      Ledger.Party payer) {
+      Ledger.Party payer, Long deadline, Core.Details details) {
+    public Return(
+        String payment, long account, Long amount, Integer part, String reference,
+        Ledger.Party payer) {
+      this(payment, account, amount, part, reference, payer, null, null);
+    }
+
+    /** It needs one if the first payment had details. */
+    public Return withDeadline(long time) {
+      return new Return(payment, account, amount, part, reference, payer, time, details);
+    }
+
     public Return(String payment, long account) {
       this(payment, account, null, null, null, null);
     }
@@ -162,6 +192,24 @@ public record Bank(Client client, Ref ref) {
 
   public Reply<Void> join(String hub) {
     return client.call(Void.class, ref, "join", hub);
+  }
+
+  public Reply<Void> useCore(long account) {
+    return client.call(Void.class, ref, "use_core", account);
+  }
+
+  /** For a Core. */
+  public Reply<Ref> core() {
+    return client.call(Ref.class, ref, "core");
+  }
+
+  /** It has only pay. Each range is {first, last}. Unless holders is null, only those pay. */
+  public Reply<Ref> payer(List<long[]> accounts, List<String> holders) {
+    return client.call(Ref.class, ref, "payer", accounts, holders);
+  }
+
+  public Reply<Void> revokeGiven(Ref given) {
+    return client.call(Void.class, ref, "revoke_given", given);
   }
 
   public Reply<Void> setAliases(List<Alias> aliases) {

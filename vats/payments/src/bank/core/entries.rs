@@ -1,0 +1,42 @@
+//! Each payment's row. It is written three times at each bank, so it is packed, and its fields may never change.
+
+use std::borrow::Borrow;
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Entry, Name};
+use crate::parts::{pack, unpack};
+
+#[section]
+#[derive(Default)]
+pub(super) struct Entries {
+    #[map(name = "entries")]
+    rows: Map<Name, Bytes>,
+}
+
+impl Entries {
+    pub fn get(&self, name: &Name) -> Option<Entry> {
+        self.rows.get(name).map(|row| unpack(&row))
+    }
+
+    pub fn get_many(&self, names: impl IntoIterator<Item = impl Borrow<Name>>) -> Vec<Option<Entry>> {
+        self.rows.get_many(names).into_iter().map(|row| row.map(|row| unpack(&row))).collect()
+    }
+
+    pub fn prefetch(&self, names: impl IntoIterator<Item = impl Borrow<Name>>) {
+        self.rows.prefetch(names);
+    }
+
+    pub fn insert(&mut self, name: &Name, entry: &Entry) {
+        self.rows.insert(name, &pack(entry));
+    }
+
+    pub fn remove(&mut self, name: &Name) {
+        self.rows.set_many([(name, None::<Bytes>)]);
+    }
+
+    pub fn named<'a>(&'a self, id: &'a str) -> impl Iterator<Item = (Name, Entry)> + 'a {
+        let rows = self.rows.iter_from(&(id.to_owned(), 0, 0));
+        rows.map_while(move |(name, row)| (name.0 == id).then(|| (name, unpack(&row))))
+    }
+}

@@ -1,0 +1,270 @@
+//! What a core is told: each offer, and each payment's end. The rows of one crank are stored together, as a *chunk*.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Clearing, Details, Entry, Name, details::parse_hash, direction, pack, parcels::Opened, unpack};
+use crate::{bank::notices, page_rows, refusal};
+
+/// A page ends once it has so many bytes of details, or has read so many to find them.
+const PAGE_BYTES: usize = 1 << 20;
+const READ_BYTES: usize = 8 << 20;
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    In,
+    Out,
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    #[default]
+    Offered,
+    Accepted,
+    Declined,
+    Committed,
+    Released,
+    /// It may have been pruned, so its end is not known.
+    TooOld,
+}
+
+impl State {
+    pub(super) fn is_end(self) -> bool {
+        matches!(self, Self::Committed | Self::Released)
+    }
+}
+
+#[record]
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    Offered,
+    Committed,
+    Released,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct CorePayment {
+    pub key: String,
+    pub direction: Direction,
+    pub state: State,
+    pub id: String,
+    /// The other one.
+    pub bank: String,
+    /// The paying one.
+    pub account: u64,
+    pub amount: i64,
+    pub deadline: Time,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub details: Option<Details>,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct CoreRow {
+    pub number: u64,
+    pub at: Time,
+    /// With the event, it is the same whenever the row comes again.
+    pub key: String,
+    pub direction: Direction,
+    pub event: Event,
+    pub id: String,
+    pub bank: String,
+    pub account: u64,
+    pub amount: i64,
+    /// `None` for a line of the settlement account that no offer came before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<Time>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// Only such a line has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub details: Option<Details>,
+}
+
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct CorePage {
+    pub rows: Vec<CoreRow>,
+    pub next: String,
+    pub more: bool,
+    /// If the bank has been restored since the cursor: the number after which rows come anew.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_shared: Option<u64>,
+}
+
+/// A payment as it then was. A line that no offer came before has what tells it from others under its ID, and its reference.
+pub(super) type Happening = (Name, Entry, Option<(u64, Option<String>)>);
+
+pub(super) fn key((id, high, low): &Name, Time(deadline): Time) -> String {
+    match high {
+        0 => format!("{id}~{low}~out"),
+        _ => format!("{id}~{deadline}~{high:016x}{low:016x}"),
+    }
+}
+
+/// Also returns an offer's deadline.
+pub(super) fn parse_key(key: &str) -> Result<(Name, Time)> {
+    let parse = || {
+        let (rest, last) = key.rsplit_once('~')?;
+        let (id, number) = rest.rsplit_once('~').filter(|it| it.0.len() <= crate::MAX_ID_BYTES)?;
+        let (id, number) = (id.to_owned(), number.parse().ok()?);
+        match last {
+            "out" => Some(((id, 0, number), Time(0))),
+            _ => parse_hash(last).filter(|it| it.0 != 0).map(|(high, low)| ((id, high, low), Time(number))),
+        }
+    };
+    parse().ok_or_else(|| format!("`{}` is no payment's key", &key[..key.floor_char_boundary(200)]).into())
+}
+
+impl Entry {
+    pub(super) fn show(self, name: &Name, details: Option<Details>) -> CorePayment {
+        let (Self { bank, terms, state, .. }, (code, reason)) = (self.clone(), self.why.unzip());
+        CorePayment {
+            key: key(name, terms.deadline),
+            direction: direction(name),
+            state,
+            id: name.0.clone(),
+            bank,
+            account: terms.account,
+            amount: terms.amount,
+            deadline: terms.deadline,
+            code,
+            reason: reason.flatten(),
+            details,
+        }
+    }
+}
+
+fn row(number: u64, at: Time, (name, entry, line): Happening, details: Option<Details>) -> CoreRow {
+    let (Entry { bank, terms, state, why, .. }, direction) = (entry, direction(&name));
+    let event = match state {
+        State::Committed => Event::Committed,
+        State::Released => Event::Released,
+        _ => Event::Offered,
+    };
+    let (key, deadline, reference) = match line {
+        Some((digest, reference)) => (format!("{}~{digest:016x}~line", name.0), None, reference),
+        None => (key(&name, terms.deadline), Some(terms.deadline), None),
+    };
+    let ((code, reason), id, account, amount) = (why.unzip(), name.0, terms.account, terms.amount);
+    let reason = reason.flatten();
+    CoreRow {
+        number,
+        at,
+        key,
+        direction,
+        event,
+        id,
+        bank,
+        account,
+        amount,
+        deadline,
+        code,
+        reason,
+        reference,
+        details,
+    }
+}
+
+impl Clearing {
+    /// Rows from now on are this history's.
+    fn enter_history(&mut self) {
+        let history = self.identity ^ incarnation();
+        if history != self.history {
+            self.histories.insert(&std::mem::replace(&mut self.history, history), &self.last_row);
+        }
+    }
+
+    pub(super) fn append(&mut self, rows: &[Happening]) {
+        if rows.is_empty() || self.account.is_none() {
+            return;
+        }
+        self.enter_history();
+        self.last_row += rows.len() as u64;
+        self.chunks.insert(&self.last_row, &pack(&(now(), rows)));
+        self.news.ring();
+    }
+
+    /// The last row that a cursor has passed, and whether it is from before a restore.
+    fn start(&mut self, after: Option<&str>) -> Result<(u64, bool)> {
+        self.enter_history();
+        let Some((history, number)) = after.map(notices::parse_own_cursor).transpose()? else {
+            return Ok((self.pruned_rows, false));
+        };
+        let is_current = history == self.history;
+        let end = if is_current { Some(self.last_row) } else { self.histories.get(&history) };
+        match end.map_or(self.pruned_rows, |end| number.min(end)) {
+            start if start < self.pruned_rows => {
+                let why = format!("the rows after {start}, up to {}, have been pruned", self.pruned_rows);
+                Err(refusal("too_old", why))
+            }
+            start => Ok((start, !is_current)),
+        }
+    }
+
+    /// What to wait for, unless a page would have something to say.
+    pub(super) fn await_news(&mut self, after: Option<&str>) -> Result<Option<Promise<()>>> {
+        Ok((self.start(after)? == (self.last_row, false)).then(|| self.news.listen()))
+    }
+
+    pub(super) fn read_page(
+        &mut self,
+        after: Option<&str>,
+        limit: Option<usize>,
+        is_whole: bool,
+    ) -> Result<CorePage> {
+        let (start, is_restored) = self.start(after)?;
+        let happenings = self.chunks.iter_after(Some(&start)).flat_map(|(last, chunk)| {
+            let (at, rows): (Time, Vec<Happening>) = unpack(&chunk);
+            (last + 1 - rows.len() as u64..).zip(rows).map(move |(number, it)| (number, at, it))
+        });
+        let (mut rows, mut opened, mut bytes) = (Vec::new(), Opened::default(), 0);
+        for (number, at, it) in happenings.skip_while(|it| it.0 <= start).take(page_rows(limit)) {
+            let spot = match &it {
+                (_, Entry { state: State::Offered, details, .. }, _) => *details,
+                (name, entry, None) if is_whole => entry.details.or_else(|| self.entries.get(name)?.details),
+                _ => None,
+            };
+            let packed = spot.and_then(|spot| opened.details(self, spot));
+            bytes += packed.map_or(0, <[u8]>::len);
+            rows.push(row(number, at, it, packed.map(Details::unpack)));
+            if bytes >= PAGE_BYTES || opened.bytes >= READ_BYTES {
+                break;
+            }
+        }
+        vatkeep_sdk::declare_items(rows.len());
+        let last = start + rows.len() as u64;
+        let (next, more) = (notices::own_cursor(self.history, last), last < self.last_row);
+        Ok(CorePage { rows, next, more, last_shared: is_restored.then_some(start) })
+    }
+
+    pub(super) fn list(&self, entries: impl Iterator<Item = (Name, Entry)>) -> Vec<CorePayment> {
+        let mut opened = Opened::default();
+        Vec::from_iter(entries.map(|(name, entry)| {
+            let details = entry.details.and_then(|spot| opened.details(self, spot)).map(Details::unpack);
+            entry.show(&name, details)
+        }))
+    }
+
+    /// Returns whether there was nothing to delete.
+    pub(super) fn prune_rows(&mut self, before: Time) -> bool {
+        let old = self.chunks.iter().take_while(|(_, chunk)| unpack::<Time>(chunk) < before);
+        let old = Vec::from_iter(old.map(|it| it.0).take(10));
+        self.chunks.set_many(old.iter().map(|last| (last, None::<Bytes>)));
+        self.pruned_rows = old.last().copied().unwrap_or(self.pruned_rows);
+        old.is_empty()
+    }
+}

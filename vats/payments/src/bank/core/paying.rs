@@ -1,0 +1,358 @@
+//! The payer's side: taking orders, offering them, and answering those who wait for their ends.
+
+use std::collections::BTreeMap;
+
+use vatkeep_sdk::{Answers, Eventual, Replies, prelude::*};
+
+use super::{
+    Clearing, Details, Direction, Ends, Entry, LONGEST, Name, State, Terms, Why, clearing,
+    details::hash_of,
+    letters::{self, Letter, Offer, Post, why},
+    parcels::Opened,
+    sweep::{FIRST_PAUSE, Watched},
+};
+use crate::{
+    PATIENCE, Refusal, answer,
+    bank::{
+        Bank, NO_HUB, Order, OrderKey, Payee, Payment, Return,
+        orders::{check_terms, other_terms},
+        trips::{Client, Trip},
+    },
+    check_text,
+    companion::{Companion, be_informed},
+    for_now, is_lasting,
+    messages::{Outcome, PAID_BEFORE, Side},
+    refusal, under_way,
+};
+
+/// An order that has been checked.
+pub(super) struct Draft {
+    name: Name,
+    bank: String,
+    terms: Terms,
+    details: Bytes,
+    /// For a return, the account that made the first payment.
+    payee: u64,
+}
+
+impl Draft {
+    fn new(
+        key: &OrderKey,
+        bank: &str,
+        amount: i64,
+        deadline: Option<Time>,
+        details: &Details,
+    ) -> Result<Self> {
+        check_text("a bank's name", bank, 64)?;
+        ensure!(!key.1.contains('\0'), "with details, an ID cannot have a zero byte");
+        check_terms(amount, None)?;
+        let deadline = deadline.ok_or("a payment with details needs a `deadline`")?;
+        ensure!(deadline <= now() + LONGEST, "with details, a deadline is at most an hour away");
+        let details = details.pack()?;
+        let terms = Terms { account: key.0, amount, hash: hash_of(&details), deadline };
+        Ok(Self { name: terms.name(&key.1, Direction::Out), bank: bank.to_owned(), terms, details, payee: 0 })
+    }
+
+    fn of(order @ Order { to, amount, reference, name, deadline, .. }: &Order) -> Result<Self> {
+        order.check()?;
+        let details = order.details.as_ref().ok_or("this payment needs `details`")?;
+        ensure!(details.return_of.is_none(), "only `return_payment` sets `return_of`");
+        ensure!(reference.is_none() && name.is_none(), "a payment with details has no `reference` or `name`");
+        let bank = if let Payee::Alias(to) = to { to.strip_prefix('@') } else { None };
+        let bank = bank.ok_or("a payment with details goes `to` \"@BANK\"")?;
+        Self::new(&order.key(), bank, *amount, *deadline, details)
+    }
+}
+
+pub(super) fn paid_otherwise((id, ..): &Name) -> Error {
+    refusal(PAID_BEFORE, format!("`{id}` has been paid, on other terms or on terms that have been pruned"))
+}
+
+pub(super) fn overdue((id, ..): &Name) -> Error {
+    for_now("unavailable", format_args!("the hub or a ledger has yet to say how `{id}` ended"))
+}
+
+impl Entry {
+    /// A repeat's deadline changes nothing.
+    pub(super) fn is_for(&self, bank: &str, terms: &Terms) -> bool {
+        (&self.bank[..], self.terms.amount, self.terms.hash) == (bank, terms.amount, terms.hash)
+    }
+
+    pub(super) fn payment(&self, name: &Name) -> Payment {
+        let (outcome, why) = match self.state {
+            State::Committed => (Outcome::Committed, None),
+            State::Released => (Outcome::Refunded, self.why.clone()),
+            _ => (Outcome::Pending, None),
+        };
+        let (payee, (code, reason)) = (Side { ledger: self.bank.clone(), account: self.payee }, why.unzip());
+        let payment = Payment::new((name.2, name.0.clone()), payee, self.terms.amount, None);
+        let (deadline, reason) = (Some(self.terms.deadline), reason.flatten());
+        Payment { outcome, deadline, code, reason, ..payment.expect("its amount is above zero") }
+    }
+
+    /// Returns whether it had no verdict.
+    pub(super) fn decide(&mut self, why: Option<Why>) -> bool {
+        let is_new = self.state == State::Offered;
+        if is_new {
+            (self.state, self.why) = (if why.is_some() { State::Declined } else { State::Accepted }, why);
+        }
+        is_new
+    }
+}
+
+/// An answer, and who waits for it.
+pub(super) struct Reply {
+    seat: Option<(u64, u8)>,
+    awaited: Option<Name>,
+    answer: Result<Payment>,
+}
+
+impl Ends {
+    pub(super) fn answer(
+        &mut self,
+        name: &Name,
+        entry: &mut Entry,
+        make: impl FnOnce(&Entry) -> Result<Payment>,
+    ) {
+        let (seat, awaited) =
+            (entry.seat.take(), std::mem::take(&mut entry.is_awaited).then(|| name.clone()));
+        if seat.is_some() || awaited.is_some() {
+            self.answers.push(Reply { seat, awaited, answer: make(entry) });
+        }
+    }
+}
+
+impl Clearing {
+    pub(super) fn answer_callers(&mut self, answers: Vec<Reply>) {
+        let mut batches = BTreeMap::<u64, (Replies<Payment>, u32)>::new();
+        for Reply { seat, awaited, answer } in answers {
+            if let Some((_, resolver)) = awaited.and_then(|name| self.waiting.remove(&name)) {
+                _ = match &answer {
+                    Ok(payment) => resolver.fulfil(payment),
+                    Err(error) => resolver.reject(error.clone()),
+                };
+            }
+            let Some((batch, place)) = seat else { continue };
+            let (replies, count) = batches.entry(batch).or_default();
+            *count += 1;
+            match answer {
+                Ok(payment) => replies.fulfil(place, payment),
+                Err(error) => replies.reject(place, error),
+            }
+        }
+        for (batch, (replies, count)) in batches {
+            let Some((answers, open)) = self.batches.get(&batch) else { continue };
+            answers.send(replies);
+            self.batches.set_many([(batch, (open > count).then(|| (answers, open - count)))]);
+        }
+    }
+
+    /// Stores and offers those whose IDs are new, and says which those are.
+    fn begin(&mut self, this: Ref<Self>, drafts: &[(Draft, Option<(u64, u8)>)]) -> Vec<bool> {
+        self.entries.prefetch(drafts.iter().map(|it| &it.0.name));
+        let deadlines = || drafts.iter().map(|it| it.0.terms.deadline);
+        let (mut parcel, mut post) = (self.begin_parcel(deadlines()), Post::new());
+        let are_new =
+            Vec::from_iter(drafts.iter().map(|(Draft { name, bank, terms, details, payee }, seat)| {
+                if let Some(mut known) = self.entries.get(name) {
+                    if self.supply(&mut parcel, name, &mut known, details) {
+                        self.entries.insert(name, &known);
+                    }
+                    return false;
+                }
+                let (&Terms { account, amount, deadline, .. }, spot) = (terms, parcel.add(name, details));
+                let entry = Entry {
+                    bank: bank.clone(),
+                    terms: *terms,
+                    details: spot,
+                    payee: *payee,
+                    seat: *seat,
+                    ..Entry::default()
+                };
+                self.entries.insert(name, &entry);
+                post.add(bank, Offer { id: &name.0, account, amount, deadline, details });
+                true
+            }));
+        let names = self.keep_parcel(parcel);
+        let letters = post.send(self, Letter::Offers);
+        self.watch(
+            this,
+            deadlines().fold(now() + FIRST_PAUSE, Time::min),
+            Watched { names, tries: 0, letters },
+        );
+        are_new
+    }
+
+    fn take_orders<'a>(
+        &mut self,
+        this: Ref<Self>,
+        orders: impl Iterator<Item = (u8, &'a Order)>,
+        answers: Answers<Payment>,
+    ) {
+        let is_ready = self.bank.read(|it| it.place().is_informed() && it.hub.is_some());
+        let (batch, mut drafts, mut replies) = (self.next_serial(), Vec::new(), Replies::new());
+        for (place, order) in orders {
+            match Draft::of(order) {
+                Ok(draft) if is_ready => drafts.push((draft, Some((batch, place)))),
+                _ => replies.alone(place),
+            }
+        }
+        let mut open = 0;
+        for (is_new, (_, seat)) in self.begin(this, &drafts).into_iter().zip(&drafts) {
+            open += u32::from(is_new);
+            seat.filter(|_| !is_new).inspect(|(_, place)| replies.alone(*place));
+        }
+        if open > 0 {
+            self.batches.insert(&batch, &(answers, open));
+        }
+        answers.send(replies);
+    }
+
+    /// `None` unless it is open.
+    fn await_end(&mut self, name: &Name) -> Option<Promise<Payment>> {
+        let mut entry = self.open_entry(name)?;
+        let open = self.waiting.get(name).filter(|it| it.0.settled().is_none());
+        let until = entry.terms.deadline.max(now()) + PATIENCE;
+        let wait = open.unwrap_or_else(|| Promise::open_until(until));
+        entry.is_awaited = true;
+        self.entries.insert(name, &entry);
+        self.waiting.insert(name, &wait);
+        Some(wait.0)
+    }
+
+    /// The payments with details that a return may be of.
+    fn received<'a>(
+        &'a self,
+        Return { payment, payer, .. }: &'a Return,
+    ) -> impl Iterator<Item = (Name, Entry)> + 'a {
+        self.entries.named(payment).filter(move |(name, Entry { bank, terms, state, .. })| {
+            let is_payer = payer.as_ref().is_none_or(|it| (&it.ledger, it.account) == (bank, terms.account));
+            super::direction(name) == Direction::In && *state == State::Committed && is_payer
+        })
+    }
+
+    pub(super) fn open_entry(&self, name: &Name) -> Option<Entry> {
+        self.entries.get(name).filter(|it| !it.state.is_end())
+    }
+}
+
+impl Bank {
+    /// Takes a batch's orders, with their places, and leaves the unusual ones to come alone. Returns the trip of the plain ones.
+    pub(in crate::bank) fn take_orders<'a, I: Iterator<Item = (u8, &'a Order)>>(
+        this: Ref<Self>,
+        orders: impl Fn() -> I + Sync,
+        answers: Answers<Payment>,
+    ) -> Option<Trip> {
+        let of_kind = |has_details| orders().filter(move |it| it.1.details.is_some() == has_details);
+        if of_kind(true).next().is_some() {
+            let clearing = clearing(this);
+            clearing.update(|it| it.take_orders(clearing, of_kind(true), answers));
+        }
+        of_kind(false).next()?;
+        this.update(|bank| bank.begin_trip(this, of_kind(false), Client::Batch(answers)))
+    }
+
+    /// One with details, if it has ended.
+    pub(in crate::bank) fn end_with_details(&self, (account, id): &OrderKey) -> Option<Payment> {
+        let name = &(id.clone(), 0, *account);
+        self.clearing().read(|it| Some(it.entries.get(name).filter(|it| it.state.is_end())?.payment(name)))
+    }
+}
+
+async fn take(bank: Ref<Bank>, draft: impl Fn(&Clearing) -> Result<Draft> + Sync) -> Result<Payment> {
+    be_informed(bank).await?;
+    ensure!(bank.read(|it| it.hub.is_some()), "{NO_HUB}");
+    let this = clearing(bank);
+    let (payment, end) = this.update(|it| {
+        let drafts = [(draft(it)?, None)];
+        it.begin(this, &drafts);
+        let Draft { name, bank, terms, .. } = &drafts[0].0;
+        match it.entries.get(name).expect("it has just been stored, if not before") {
+            entry if entry.is_for(bank, terms) => Ok((entry.payment(name), it.await_end(name))),
+            Entry { state: State::Committed, .. } => Err(paid_otherwise(name)),
+            _ => Err(other_terms(&name.0)),
+        }
+    })?;
+    match end {
+        Some(end) => answer("the hub or a ledger", LONGEST + PATIENCE, end).await,
+        None => Ok(payment),
+    }
+}
+
+pub(in crate::bank) async fn pay(bank: Ref<Bank>, order: &Order) -> Result<Eventual<Payment>> {
+    take(bank, |_| Draft::of(order)).await.map(Eventual::Now)
+}
+
+/// Whether a return is to have details. It is if its first payment had any.
+pub(in crate::bank) fn is_offered(bank: Ref<Bank>, terms: &Return) -> bool {
+    terms.details.is_some()
+        || clearing(bank).read(|it| it.account == Some(terms.account) && it.received(terms).next().is_some())
+}
+
+/// Pays a part of a return. By default it has the first payment's details, with the two parties swapped.
+pub(in crate::bank) async fn pay_return(bank: Ref<Bank>, terms: &Return, part: &Payment) -> Result<Payment> {
+    take(bank, |it| {
+        let first = || {
+            let mut paid = it.list(it.received(terms).take(1));
+            paid.pop()?.details.map(|it| Details { payer: it.payee, payee: it.payer, ..it })
+        };
+        let details = terms.details.clone().or_else(first);
+        let details = details.ok_or("the bank lacks that payment's details; give the return's `details`")?;
+        let details = Details { return_of: Some(terms.payment.clone()), ..details };
+        let draft = Draft::new(&part.key(), &part.payee.ledger, part.amount, terms.deadline, &details)?;
+        Ok(Draft { payee: part.payee.account, ..draft })
+    })
+    .await
+}
+
+/// `None` unless the account has paid the ID with details, or is doing so.
+pub(in crate::bank) async fn show(
+    bank: Ref<Bank>,
+    key: &OrderKey,
+    may_wait: bool,
+) -> Result<Option<Payment>> {
+    let (this, name) = (clearing(bank), &(key.1.clone(), 0, key.0));
+    if may_wait && let Some(end) = this.update(|it| it.await_end(name)) {
+        _ = timeout(PATIENCE, end).await;
+    }
+    Ok(this.read(|it| Some(it.entries.get(name)?.payment(name))))
+}
+
+/// As `show`, once it has ended. It is refunded unless the payee's core has accepted it first.
+pub(in crate::bank) async fn cancel(bank: Ref<Bank>, key: &OrderKey) -> Result<Option<Payment>> {
+    let (this, name) = (clearing(bank), (key.1.clone(), 0, key.0));
+    this.update(|it| {
+        let cancel = |_, entry: &mut Entry| entry.decide(Some(why("cancelled", "it was cancelled")));
+        it.dispatch(this, std::slice::from_ref(&name), cancel)
+    });
+    match show(bank, key, true).await? {
+        Some(Payment { outcome: Outcome::Pending, .. }) => Err(under_way(&key.1)),
+        payment => Ok(payment),
+    }
+}
+
+pub(super) fn why_of(error: &Error) -> Why {
+    why(&error.data::<Refusal>().map_or("declined".to_owned(), |it| it.code), error.message())
+}
+
+pub(super) async fn remind(this: Ref<Clearing>, bank: &str, names: &[Name]) {
+    let sent =
+        this.read(|it| {
+            let mut opened = Opened::default();
+            let open = Vec::from_iter(names.iter().filter_map(|name| {
+                let entry = it.open_entry(name)?;
+                Some((&name.0, entry.terms, opened.details(it, entry.details?)?.to_vec()))
+            }));
+            let offers = open.iter().map(|&(id, Terms { account, amount, deadline, .. }, ref details)| {
+                Offer { id, account, amount, deadline, details }
+            });
+            it.send(bank, &Letter::Offers(offers.collect())).ok()
+        });
+    if let Some(sent) = sent
+        && let Err(error) = letters::reply(sent).await
+        && is_lasting(&error)
+    {
+        let why = &why_of(&error);
+        this.update(|it| it.dispatch(this, names, |_, entry| entry.decide(Some(why.clone()))));
+    }
+}

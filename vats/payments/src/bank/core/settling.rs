@@ -1,0 +1,240 @@
+//! The payer's side, once a payment has a verdict or its time is up: it is settled, or its ID is voided.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Clearing, ClearingCalls, Direction, Ends, Entry, Name, State, Terms, Why,
+    details::reference,
+    letters::{Letter, NO_CORE, Post, why},
+    pass_deadlines,
+    paying::{paid_otherwise, why_of},
+    receiving::expired,
+    sweep::FIRST_PAUSE,
+};
+use crate::{
+    PATIENCE, answer,
+    bank::{IdState, THE_HUB, clerk::take_ends, orders::SETTLING, returns, sendings::id_state},
+    has_code,
+    hub::SwitchCalls,
+    is_lasting,
+    messages::{ALONE, End, Mode, Outcome, REFUNDED_BEFORE, Side, Status, Transfer, VOIDED},
+    parts::{Parts, pack, unpack},
+    refusal,
+};
+
+/// A list of transfers that a call still waits for. None is sent to that hub again meanwhile.
+#[record(compact)]
+pub(super) struct Flight {
+    hub: Option<String>,
+    /// In case that call has failed.
+    until: Moment,
+    /// Those that have no answer yet, by their places.
+    open: Bytes,
+}
+
+impl Entry {
+    fn transfer(&self, name: &Name, may_pay: bool) -> Transfer {
+        let (Terms { account, amount, hash, deadline }, mode) =
+            (self.terms, if may_pay { Mode::Pay } else { Mode::Void });
+        let (id, payee) = (name.0.clone(), Side { ledger: self.bank.clone(), account: self.payee });
+        let (reference, deadline) = (Some(reference(hash, deadline)), Some(deadline));
+        Transfer { id, account, payee, amount, reference, deadline, mode }
+    }
+}
+
+impl Clearing {
+    pub(super) fn take_verdicts(
+        &mut self,
+        this: Ref<Self>,
+        from: &str,
+        payee: u64,
+        verdicts: &[(String, Terms, Option<Why>)],
+    ) {
+        let names = Vec::from_iter(verdicts.iter().map(|(id, terms, _)| terms.name(id, Direction::Out)));
+        self.dispatch(this, &names, |place, entry| {
+            let (id, terms, why) = &verdicts[place];
+            let is_news = entry.bank == from && entry.terms == *terms && entry.state == State::Offered;
+            match why {
+                _ if !is_news => false,
+                // A bank with no core takes a return as a plain credit.
+                Some((code, _)) if code == NO_CORE && id.starts_with(returns::PREFIX) => entry.decide(None),
+                _ => {
+                    entry.payee = payee;
+                    entry.decide(why.clone())
+                }
+            }
+        });
+    }
+
+    pub(super) fn is_in_flight(&self, entry: &Entry) -> bool {
+        let flight = self.flights.get(&entry.flight);
+        flight.is_some_and(|it| Moment::now() < it.until && self.bank.read(|bank| bank.hub == it.hub))
+    }
+
+    /// Sends a transfer for each that is open, and that `is_due` once that has seen it. They must fit in one list.
+    pub(super) fn dispatch(
+        &mut self,
+        this: Ref<Self>,
+        names: &[Name],
+        is_due: impl Fn(usize, &mut Entry) -> bool,
+    ) {
+        let Ok(switch) = self.switch() else { return };
+        let (flight, mut sent, mut transfers) = (self.next_serial(), Vec::new(), Vec::new());
+        self.revise(names, |place, name, entry, _| {
+            let is_sent = !entry.state.is_end() && is_due(place, entry);
+            if is_sent {
+                entry.decide(Some(expired()));
+                let may_pay = entry.state == State::Accepted && now() <= entry.terms.deadline;
+                (entry.flight, entry.sendings) = (flight, entry.sendings + u32::from(may_pay));
+                transfers.push(entry.transfer(name, may_pay));
+                sent.push((sent.len() as u8, (name.clone(), entry.terms, may_pay)));
+            }
+            is_sent
+        });
+        if !sent.is_empty() {
+            let (hub, until) = (self.bank.read(|it| it.hub.clone()), Moment::now() + SETTLING);
+            self.flights.insert(&flight, &Flight { hub, until, open: pack(&sent) });
+            _ = this.hear(flight, Parts::of(switch.with_expiry(PATIENCE).transfer_all(transfers)));
+        }
+    }
+
+    /// Acts on the answers that have come. Returns what is still to come, and until when it is waited for.
+    pub(super) fn take_part(
+        &mut self,
+        this: Ref<Self>,
+        number: u64,
+        mut parts: Parts,
+    ) -> Option<(Parts, Moment)> {
+        let mut flight = self.flights.get(&number)?;
+        let all: Vec<(u8, Sent)> = unpack(&flight.open);
+        let mut open = Vec::from_iter(all.iter().map(|(place, sent)| (*place, sent)));
+        let (mut paid, mut refunds) = (Vec::new(), Vec::new());
+        for (sent, end) in take_ends(&mut parts, &mut open) {
+            match end {
+                End::Paid => paid.push(sent),
+                End::Ended(Status { outcome: Outcome::Refunded, code, reason }) => {
+                    refunds.push((sent.0.clone(), why_refunded(code, reason)))
+                }
+                end => _ = this.inquire(sent, end),
+            }
+        }
+        self.revise(&Vec::from_iter(paid.iter().map(|it| it.0.clone())), |place, name, entry, ends| {
+            let is_news = !entry.state.is_end() && entry.terms == paid[place].1;
+            is_news.then(|| ends.add(name, entry, State::Committed, None)).is_some()
+        });
+        self.refund(&refunds);
+        let goes_on = !open.is_empty() && Moment::now() < flight.until;
+        flight.open = pack(&open);
+        self.flights.set_many([(number, goes_on.then_some(&flight))]);
+        goes_on.then_some((parts, flight.until))
+    }
+
+    /// For IDs that the paying account's ledger keeps as refunded.
+    fn refund(&mut self, refunds: &[(Name, Why)]) {
+        let (names, mut post) = (Vec::from_iter(refunds.iter().map(|it| it.0.clone())), Post::new());
+        self.revise(&names, |place, name, entry, ends| {
+            let is_late = |code: &str| {
+                ["timed_out", "declined"].contains(&code) && entry.terms.deadline <= now() + FIRST_PAUSE
+            };
+            let why = refunds[place].1.clone();
+            let why = Some(if why.0 == VOIDED || is_late(&why.0) { expired() } else { why });
+            let was_open = ends.release(name, entry, why);
+            if let Some(why) = entry.why.clone().filter(|_| was_open) {
+                post.add(&entry.bank, (name.0.clone(), entry.terms, why));
+            }
+            was_open
+        });
+        post.send(self, Letter::Refunds);
+    }
+
+    /// For one that has paid nothing, and never can.
+    fn forget(&mut self, name: &Name, error: &Error) {
+        let Some(mut entry) = self.open_entry(name) else { return };
+        let mut ends = Ends::default();
+        ends.answer(name, &mut entry, |_| Err(error.clone()));
+        self.entries.remove(name);
+        self.publish(ends);
+    }
+}
+
+/// A transfer's payment, and whether it may pay that.
+pub(super) type Sent = (Name, Terms, bool);
+
+fn why_refunded(code: Option<String>, reason: Option<String>) -> Why {
+    let code = code.as_deref().unwrap_or(REFUNDED_BEFORE);
+    why(code, reason.as_deref().unwrap_or(code))
+}
+
+/// For a transfer that its list has neither paid nor refunded.
+pub(super) async fn inquire(
+    this: Ref<Clearing>,
+    sent @ (name, terms, may_pay): &Sent,
+    end: End,
+) -> Result<()> {
+    let mut answer = match end {
+        End::Ended(status) => Ok(status),
+        End::Failed(error) => Err(error),
+        End::Later(status) => answer(THE_HUB, SETTLING, status).await,
+        End::Paid | End::Alone => Err(End::alone()),
+    };
+    if answer.as_ref().is_err_and(|error| has_code(error, &[ALONE])) {
+        let alone = this.read(|it| {
+            let entry = it.open_entry(name).filter(|it| it.terms == *terms).ok_or("it has ended")?;
+            it.switch().map(|hub| hub.with_expiry(PATIENCE).transfer(entry.transfer(name, *may_pay)))
+        });
+        answer = crate::answer(THE_HUB, SETTLING, alone?).await;
+    }
+    match answer {
+        Ok(Status { outcome: Outcome::Refunded, code, reason }) => {
+            this.update(|it| it.refund(&[(name.clone(), why_refunded(code.clone(), reason.clone()))]));
+            Ok(())
+        }
+        Ok(_) => ask_ledger(this, sent, None).await,
+        Err(error) if is_lasting(&error) => ask_ledger(this, sent, Some(why_of(&error))).await,
+        Err(error) => Err(error),
+    }
+}
+
+/// For one whose ID the hub has called paid, perhaps on other terms, or has turned down for good.
+async fn ask_ledger(
+    this: Ref<Clearing>,
+    &(ref name, terms, may_pay): &Sent,
+    error: Option<Why>,
+) -> Result<()> {
+    let (bank, key) = (this.read(|it| it.bank), &(name.2, name.0.clone()));
+    let sendings = this.update(|it| {
+        it.revise(std::slice::from_ref(name), |_, _, entry, _| {
+            let was_sent =
+                may_pay && error.is_some() && (entry.state, entry.terms) == (State::Accepted, terms);
+            if was_sent {
+                (entry.sendings, entry.state, entry.why) =
+                    (entry.sendings - 1, State::Declined, error.clone());
+            }
+            was_sent
+        });
+        it.open_entry(name).map(|it| it.sendings)
+    });
+    let Some(sendings) = sendings else { return Ok(()) };
+    // An earlier transfer may be on its way, from this history or from one that was lost.
+    let mut is_sure = sendings == 0 && !vatkeep_sdk::kernel_may_have_lost_state();
+    if !is_sure && terms.deadline < now() {
+        is_sure = match pass_deadlines(bank, terms.account).await {
+            Ok((passed, _)) => terms.deadline <= passed,
+            Err(_) => crate::bank::funds_if_any(bank, terms.account).await?.is_none(),
+        };
+    }
+    let state = id_state(bank, key).await?;
+    this.update(|it| match (state, &error) {
+        _ if it.open_entry(name).is_none_or(|it| it.terms != terms) => {}
+        (IdState::Paid, _) => it.forget(name, &paid_otherwise(name)),
+        (IdState::Refunded, _) => {
+            it.refund(&[(name.clone(), why(REFUNDED_BEFORE, "its ID has been refunded"))])
+        }
+        (IdState::Unused, Some(_)) if may_pay => it.dispatch(this, std::slice::from_ref(name), |_, _| true),
+        (IdState::Unused | IdState::TooOld, Some((code, reason))) if is_sure || state == IdState::TooOld => {
+            it.forget(name, &refusal(code, reason.clone().unwrap_or_default()))
+        }
+        _ => {}
+    });
+    Ok(())
+}
