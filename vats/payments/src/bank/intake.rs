@@ -186,7 +186,9 @@ pub(super) async fn see_through(
     let has_failed = answer.is_err();
     this.update(|bank| bank.end_arrival(key, has_failed));
     let error = match answer {
-        Ok(paid @ Payment { outcome: Outcome::Committed, .. }) => return Ok(paid),
+        Ok(paid @ Payment { outcome: Outcome::Committed, .. }) => {
+            return super::core::check_is_plain(this, key).await.map(|()| paid);
+        }
         Ok(payment) => {
             turns::secure(this, key).await?;
             log::recorded(this, &[log::of_order(key)]).await?;

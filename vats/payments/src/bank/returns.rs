@@ -190,7 +190,7 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     }
     let (payment, refunded) = bank.read(|bank| bank.draft_return(terms))?;
     if payment.outcome.is_final() {
-        return Ok(payment);
+        return super::core::check_return(bank, terms, payment);
     }
     let addresses = bank.update(|bank| bank.locate_payer(terms, &payment.payee.ledger));
     let address = answer(THE_LEDGER, PATIENCE, addresses[0]).await?;
@@ -208,7 +208,7 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     let ledger = answer(THE_HUB, RELAYED, naming).await?;
     let (present, _) = bank.read(|bank| bank.draft_return(terms))?;
     if present.outcome.is_final() {
-        return Ok(present);
+        return super::core::check_return(bank, terms, present);
     }
     if (history, hub, &present) != (incarnation(), bank.read(|bank| bank.hub.clone()), &payment) {
         return Err(for_now(

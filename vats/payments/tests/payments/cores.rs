@@ -494,3 +494,62 @@ fn a_payer_only_pays_from_its_accounts_until_it_is_revoked_and_restores_change_n
         assert_eq!(fate(customer.pay(order).wait()), "error: not_allowed");
     }
 }
+
+#[test]
+fn a_plain_order_is_never_taken_for_the_payment_with_details_that_has_its_id() {
+    let are_plain = Vec::from_iter((0..24).map(|steps| {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        assert_eq!(cores.pay(&cores.order("first", "Bo", 1)), "committed");
+        cores.work(2);
+        let first = cores.books[0].core.pay(cores.order("p", "Bo", 100));
+        world.run();
+        cores.books[1].read(&world);
+        _ = cores.books[1].core.answer(cores.books[1].open());
+        (0..steps).for_each(|_| _ = world.step());
+        let plain = Order { account: ACCOUNT, ..order_to("p", "south", ACCOUNT, 100) };
+        let early = cores.pay(&plain);
+        let first = fate(cores.finish(first));
+        let mut fates = [cores.pay(&plain), first];
+        assert!(early == fates[0] || early == "later: under_way", "{early} after {steps} steps");
+        let is_plain = fates[0] == "committed";
+        fates.sort();
+        assert_eq!(fates, ["committed", "error: paid_before"], "after {steps} steps");
+        assert_eq!(cores.check(), 101);
+        is_plain
+    }));
+    assert!(are_plain.contains(&true) && are_plain.contains(&false));
+}
+
+#[test]
+fn a_return_is_never_taken_for_an_earlier_one_with_other_details() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    assert_eq!(cores.pay(&cores.order("p", "Bo", 100)), "committed");
+    let fates = [(1, "Nobody"), (1, "Ann"), (2, "Ann"), (2, "Cy"), (2, "Ann")].map(|(part, payee)| {
+        let (deadline, details) = (Some(world.now() + 10 * SECOND), Some(details(payee)));
+        let terms = Return {
+            payment: "p".into(),
+            account: ACCOUNT,
+            part: Some(part),
+            deadline,
+            details,
+            ..Return::default()
+        };
+        fate(cores.finish(cores.books[1].core.return_payment(terms)))
+    });
+    assert_eq!(fates, ["refunded ac01", "error: id_used", "committed", "error: paid_before", "committed"]);
+    assert_eq!(cores.check(), 0);
+}
+
+#[test]
+fn a_settlement_that_reuses_a_payments_id_and_reference_is_shown_to_both_cores_or_moves_nothing() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    assert_eq!(cores.pay(&cores.order("p", "Bo", 100)), "committed");
+    let Centre { escrow, tellers, .. } = cores.scheme.centre;
+    let reference = escrow.outcomes(None, None, None).wait().unwrap().rows.remove(0).reference;
+    let legs = vec![Leg::new(tellers[0], ACCOUNT, -100), Leg::new(tellers[1], ACCOUNT, 100)];
+    _ = escrow.settle(Settlement { reference, ..Settlement::new("p", legs) }).wait();
+    assert!([100, 200].contains(&cores.check()));
+}

@@ -28,7 +28,7 @@ pub use gifts::{Core, CoreCalls, CoreTerms, Payer, PayerCalls};
 pub(super) use letters::receive;
 pub(super) use lines::Booked;
 use parcels::Spot;
-pub(super) use paying::{cancel, is_offered, pay, pay_return, show};
+pub(super) use paying::{cancel, check_is_plain, check_return, is_offered, pay, pay_return, show};
 pub use receiving::Verdict;
 use vatkeep_sdk::{Answers, prelude::*};
 

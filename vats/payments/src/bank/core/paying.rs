@@ -14,8 +14,9 @@ use super::{
 use crate::{
     PATIENCE, Refusal, answer,
     bank::{
-        Bank, NO_HUB, Order, OrderKey, Payee, Payment, Return,
+        Bank, IdState, NO_HUB, Order, OrderKey, Payee, Payment, Return,
         orders::{check_terms, other_terms},
+        sendings::id_state,
         trips::{Client, Trip},
     },
     check_text,
@@ -76,6 +77,10 @@ impl Entry {
     /// A repeat's deadline changes nothing.
     pub(super) fn is_for(&self, bank: &str, terms: &Terms) -> bool {
         (&self.bank[..], self.terms.amount, self.terms.hash) == (bank, terms.amount, terms.hash)
+    }
+
+    fn refuse_other(&self, name: &Name) -> Error {
+        if self.state == State::Committed { paid_otherwise(name) } else { other_terms(&name.0) }
     }
 
     pub(super) fn payment(&self, name: &Name) -> Payment {
@@ -269,8 +274,7 @@ async fn take(bank: Ref<Bank>, draft: impl Fn(&Clearing) -> Result<Draft> + Sync
         let Draft { name, bank, terms, .. } = &drafts[0].0;
         match it.entries.get(name).expect("it has just been stored, if not before") {
             entry if entry.is_for(bank, terms) => Ok((entry.payment(name), it.await_end(name))),
-            Entry { state: State::Committed, .. } => Err(paid_otherwise(name)),
-            _ => Err(other_terms(&name.0)),
+            entry => Err(entry.refuse_other(name)),
         }
     })?;
     match end {
@@ -281,6 +285,37 @@ async fn take(bank: Ref<Bank>, draft: impl Fn(&Clearing) -> Result<Draft> + Sync
 
 pub(in crate::bank) async fn pay(bank: Ref<Bank>, order: &Order) -> Result<Eventual<Payment>> {
     take(bank, |_| Draft::of(order)).await.map(Eventual::Now)
+}
+
+/// For an order with none, whose ID has been paid. An escrow compares no references, so only the line says whose that was.
+pub(in crate::bank) async fn check_is_plain(bank: Ref<Bank>, key: &OrderKey) -> Result<()> {
+    let name = &(key.1.clone(), 0, key.0);
+    let state = || clearing(bank).read(|it| it.entries.get(name).map(|it| it.state));
+    if state().is_some_and(|it| !it.is_end()) && id_state(bank, key).await? != IdState::Paid {
+        return Err(under_way(&key.1));
+    }
+    if state() != Some(State::Committed) {
+        return Ok(());
+    }
+    // An error takes back its own crank.
+    sleep(Duration::ZERO).await;
+    Err(paid_otherwise(name))
+}
+
+/// For a part of a return that has ended. A repeat may leave its details out, but not change them.
+pub(in crate::bank) fn check_return(bank: Ref<Bank>, terms: &Return, part: Payment) -> Result<Payment> {
+    let name = &(part.id.clone(), 0, part.account);
+    let Some(details) = terms.details.clone() else { return Ok(part) };
+    let hash = hash_of(&of_return(terms, details).pack()?);
+    clearing(bank).read(|it| {
+        let other = it.entries.get(name).filter(|it| it.terms.hash != hash);
+        other.map_or(Ok(()), |it| Err(it.refuse_other(name)))
+    })?;
+    Ok(part)
+}
+
+fn of_return(terms: &Return, details: Details) -> Details {
+    Details { return_of: Some(terms.payment.clone()), ..details }
 }
 
 /// Whether a return is to have details. It is if its first payment had any.
@@ -298,7 +333,7 @@ pub(in crate::bank) async fn pay_return(bank: Ref<Bank>, terms: &Return, part: &
         };
         let details = terms.details.clone().or_else(first);
         let details = details.ok_or("the bank lacks that payment's details; give the return's `details`")?;
-        let details = Details { return_of: Some(terms.payment.clone()), ..details };
+        let details = of_return(terms, details);
         let draft = Draft::new(&part.key(), &part.payee.ledger, part.amount, terms.deadline, &details)?;
         Ok(Draft { payee: part.payee.account, ..draft })
     })
