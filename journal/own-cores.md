@@ -79,3 +79,13 @@ What is left to take: each bank writes a payment's row three times, and its swee
 `lab/cores/run --seconds 10` has two cores of a million IBANs, three copies of each kernel, and strikes once with each of ten faults: either worker, either database, three leaders, and a restore of either bank or the hub.
 Seed 1 (3,060 orders, before transfers went in lists) and seed 2 (6,820) both ended with nothing open, nothing in suspense, and each core's total equal to its ledger's balance and its position at the hub.
 No order expired in either, since every fault was shorter than the deadline of 20 s. Expiry under cuts, skewed clocks and restores is tested only in the test kit, at each step.
+
+## What a second person found
+
+Two cores, written anew from the reference page, recorded every row and answer on real processes. They sent 8 KB details, deadlines from 10 ms, answers within 0.1 s of the deadline, racing repeats and returns,
+through restores of either bank, both and the hub, restores from before `use_core`, and moves from a live and a dead hub. No key had two ends or none, and each core's total was its balance. Two repeats got a wrong answer:
+
+- A plain order under the ID of a payment with details was told `committed`, since an escrow compares no references. It now waits for the line, and is `paid_before`.
+- A return that was repeated with other details was given the first one's end, before any comparison.
+
+A settlement with a made-up `~details` reference moves real money, so it comes as a commit that no offer came before, and raises `details_lost`. It can end no offer on other terms.
