@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Bytes, Client, Error, Ref,
-    payments::{Order, Payment, Return},
+    payments::{AccountStatement, Order, Payment, Period, Return},
 };
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -124,6 +124,14 @@ pub struct CoreTerms {
     pub currency: Option<String>,
 }
 
+#[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct CoreReturns {
+    pub parts: Vec<CorePayment>,
+    /// No earlier than the bank's last restore, which may have lost parts that were refunded.
+    pub restored: Option<u64>,
+}
+
 /// What a bank's `core` gives. What its `payer` gives has only `pay`.
 #[derive(Clone)]
 pub struct Core(pub Client, pub Ref);
@@ -159,5 +167,19 @@ impl Core {
     /// A bank's root and its readers have this too.
     pub async fn look_up(&self, id: &str) -> Result<Vec<CorePayment>, Error> {
         self.0.read(self.1, "look_up", &(id,)).await
+    }
+
+    /// The parts that were sent to return the payments under an ID. Their details' `return_of` tells them from any others.
+    pub async fn returns(&self, id: &str) -> Result<CoreReturns, Error> {
+        self.0.read(self.1, "returns", &(id,)).await
+    }
+
+    /// The settlement account's.
+    pub async fn statement(&self, period: Period, after: Option<&str>) -> Result<AccountStatement, Error> {
+        self.0.read(self.1, "statement", &(period, after, 1000)).await
+    }
+
+    pub async fn balance_at(&self, time: u64) -> Result<i64, Error> {
+        self.0.read(self.1, "balance_at", &(time,)).await
     }
 }

@@ -50,6 +50,11 @@ pub struct Return {
     pub details: Option<super::Details>,
 }
 
+/// How the ID of each return of a payment begins.
+pub(super) fn stem(id: &str) -> String {
+    format!("{PREFIX}{}~", &id[..id.floor_char_boundary(SHOWN_ID_BYTES)])
+}
+
 impl Bank {
     /// The address of a ledger that a line names. An escrow's name for a ledger never changes its meaning.
     pub(super) fn locate(&mut self, name: &str, escrow: Option<&String>, line: u64) -> Promise<String> {
@@ -95,8 +100,7 @@ impl Bank {
         };
         let whose =
             digest(&format!("{id}\n{}\n{}\n{}\n{account}", payer.ledger, payer.account, payee.ledger));
-        let shown = &id[..id.floor_char_boundary(SHOWN_ID_BYTES)];
-        let key = |part: u32| (*account, format!("{PREFIX}{shown}~{whose:016x}~{part}"));
+        let key = |part: u32| (*account, format!("{}{whose:016x}~{part}", stem(id)));
 
         let mut left = lines.iter().fold(0_i64, |sum, line| sum.saturating_add(line.amount));
         let known = Vec::from_iter((1..=MOST_PARTS).map(|part| self.known_outcome(&key(part))));

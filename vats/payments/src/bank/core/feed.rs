@@ -105,6 +105,14 @@ pub struct CorePage {
     pub last_shared: Option<u64>,
 }
 
+#[record]
+#[derive(Clone, PartialEq, Eq, Debug)]
+pub struct CoreReturns {
+    pub parts: Vec<CorePayment>,
+    /// No earlier than the bank's last restore, which may have lost parts that were refunded.
+    pub restored: Option<Time>,
+}
+
 /// A payment as it then was. A line that no offer came before has what tells it from others under its ID, and its reference.
 pub(super) type Happening = (Name, Entry, Option<(u64, Option<String>)>);
 
@@ -181,10 +189,11 @@ fn row(number: u64, at: Time, (name, entry, line): Happening, details: Option<De
 
 impl Clearing {
     /// Rows from now on are this history's.
-    fn enter_history(&mut self) {
+    pub(super) fn enter_history(&mut self) {
         let history = self.identity ^ incarnation();
         if history != self.history {
             self.histories.insert(&std::mem::replace(&mut self.history, history), &self.last_row);
+            self.restored = vatkeep_sdk::kernel_may_have_lost_state().then(now);
         }
     }
 

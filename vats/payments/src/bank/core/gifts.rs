@@ -2,9 +2,9 @@
 
 use vatkeep_sdk::{Batch, Eventual, Replies, prelude::*};
 
-use super::{Clearing, ClearingCalls, CorePage, CorePayment, State, Verdict, clearing};
+use super::{Clearing, ClearingCalls, CorePage, CorePayment, State, Verdict, clearing, feed::CoreReturns};
 use crate::{
-    bank::{Bank, BankCalls, Order, Payment, Return, clerk},
+    bank::{Bank, BankCalls, Order, Payment, Period, Return, Statement, clerk},
     companion::{self, Companion, Deed, admit, be_informed},
     for_now, refusal,
 };
@@ -167,6 +167,10 @@ pub struct Core {
     pub(in crate::bank) of: (Ref<Bank>, u64),
 }
 
+fn own_account(bank: Ref<Bank>) -> Result<u64> {
+    Ok(bank.read(Bank::settlement_account).ok_or("the bank has no core")?)
+}
+
 fn check_account(bank: Ref<Bank>, account: u64) -> Result<()> {
     match bank.read(Bank::settlement_account) {
         Some(own) if own != account => {
@@ -180,8 +184,7 @@ fn check_account(bank: Ref<Bank>, account: u64) -> Result<()> {
 impl Core {
     pub async fn terms(this: Ref<Self>) -> Result<CoreTerms> {
         admit(this.read(|it| it.of), async |bank| {
-            let account = bank.read(Bank::settlement_account).ok_or("the bank has no core")?;
-            Ok(CoreTerms { account, currency: Bank::currency(bank).await? })
+            Ok(CoreTerms { account: own_account(bank)?, currency: Bank::currency(bank).await? })
         })
         .await
     }
@@ -237,5 +240,28 @@ impl Core {
     /// As the bank's.
     pub async fn look_up(this: Ref<Self>, id: String) -> Result<Vec<CorePayment>> {
         admit(this.read(|it| it.of), async |bank| Bank::look_up(bank, id).await).await
+    }
+
+    /// The parts that the settlement account has sent to return a payment, and perhaps others'.
+    pub async fn returns(this: Ref<Self>, id: String) -> Result<CoreReturns> {
+        admit(this.read(|it| it.of), async |bank| super::returns_of(bank, own_account(bank)?, &id).await)
+            .await
+    }
+
+    /// The settlement account's.
+    pub async fn statement(
+        this: Ref<Self>,
+        period: Option<Period>,
+        after: Option<String>,
+        limit: Option<usize>,
+    ) -> Result<Statement> {
+        let of = this.read(|it| it.of);
+        admit(of, async |bank| Bank::statement(bank, own_account(bank)?, period, after, limit).await).await
+    }
+
+    /// The settlement account's.
+    pub async fn balance_at(this: Ref<Self>, time: Time) -> Result<i64> {
+        admit(this.read(|it| it.of), async |bank| Bank::balance_at(bank, own_account(bank)?, time).await)
+            .await
     }
 }

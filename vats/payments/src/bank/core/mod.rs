@@ -131,6 +131,8 @@ pub struct Clearing {
     plain: ((u64, u32), (u64, u32)),
     /// The history in `histories` that rows are written for.
     history: u64,
+    /// When that was entered, if a restore began it.
+    restored: Option<Time>,
     identity: u64,
     news: Bell,
     /// The latest round of sweeping, and by when the next begins unless that one has failed.
@@ -262,6 +264,7 @@ impl Clearing {
             unsure: Time(0),
             plain: Default::default(),
             history: 0,
+            restored: None,
             identity: random(),
             news: Bell::default(),
             round: 0,
@@ -337,6 +340,18 @@ pub(super) async fn look_up(bank: Ref<Bank>, id: &str) -> Result<Vec<CorePayment
     check_text("an ID", id, MAX_ID_BYTES)?;
     catch_up(bank).await?;
     Ok(clearing(bank).read(|it| it.list(it.entries.named(id).take(crate::SLICE_ROWS))))
+}
+
+async fn returns_of(bank: Ref<Bank>, account: u64, id: &str) -> Result<feed::CoreReturns> {
+    check_text("an ID", id, MAX_ID_BYTES)?;
+    catch_up(bank).await?;
+    let stem = super::returns::stem(id);
+    Ok(clearing(bank).update(|it| {
+        it.enter_history();
+        let named = it.entries.beginning_with(&stem);
+        let parts = it.list(named.filter(|((_, high, own), _)| (*high, *own) == (0, account)));
+        feed::CoreReturns { parts, restored: it.restored }
+    }))
 }
 
 pub(super) async fn without_details(
