@@ -67,6 +67,6 @@ pub use names::Names;
 pub use process::{run, run_on};
 pub use roster::{Editing, History, Roster, Withdrawn};
 pub use statement::Statement;
-pub use tls::{Members, http_builder, http_client};
+pub use tls::{Members, http_builder, http_client, server_tls};
 pub use vatkeep_charter::{Member, ParseKeyError, PublicKey, Signature, Signer};
 pub use vatkeep_sandbox::compile_in_children;

@@ -20,6 +20,7 @@ mod file;
 mod flow;
 mod hog;
 mod hub;
+mod iso20022;
 mod members;
 mod overload;
 mod pair;
@@ -72,6 +73,9 @@ enum Benchmark {
     Protocols(protocols::Args),
     /// Payments by name between banks, through one hub: at saturation and alone.
     Pay(pay::Args),
+    /// Payments between two cores in ISO 20022, through one worker at each bank.
+    #[command(name = "iso20022")]
+    Iso20022(iso20022::Args),
     /// Swaps at a steady rate with `--rtt-ms` between copies too, beside a bare probe of the same rounds and hops.
     Rounds(rounds::Args),
     /// That probe alone, across machines. Start it on each of them within a minute.
@@ -137,6 +141,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Rounds(args) => rounds::run(args, rig, out).await,
             Benchmark::Probe(args) => tokio::task::block_in_place(|| rounds::probe_across(args, rig, out)),
             Benchmark::Protocols(args) => protocols::run(args, rig, out).await,
+            Benchmark::Iso20022(args) => iso20022::run(args, rig, out).await,
             Benchmark::Pay(args) => pay::run(args, rig, out).await,
             Benchmark::Payroll(args) => payroll::run(args, rig, out).await,
             Benchmark::Refill(args) => refill::run(args, rig, out).await,

@@ -4,6 +4,7 @@ mod amount;
 mod cells;
 mod events;
 pub mod example;
+mod iso20022;
 mod keys;
 mod load;
 mod payroll;

@@ -54,6 +54,9 @@ pub enum WorkerVerb {
     },
     /// Post each question of a `questions` vat's worker, and answer it with the response's body
     Questions(Route),
+    /// Serve a bank's core in ISO 20022: pacs.008, pacs.002, pacs.028, pacs.004, camt.054 and camt.053
+    #[command(name = "iso20022")]
+    Iso20022(super::iso20022::Serve),
 }
 
 #[derive(clap::Args)]
@@ -107,6 +110,7 @@ impl WorkerVerb {
                     route.open(global).await?.deliver(&cursor, both_keys).await
                 }
                 Self::Questions(route) => route.open(global).await?.answer_all().await,
+                Self::Iso20022(serve) => serve.run(global).await,
             }
         };
         tokio::select! {
@@ -192,7 +196,7 @@ impl Route {
 }
 
 /// Repeats a request while its kernel or vat is down, busy or recovering.
-async fn outlast<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+pub(super) async fn outlast<T>(request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
     let mut failures = 0;
     loop {
         let error = match request().await {

@@ -20,12 +20,12 @@ trap 'echo "failed: $BASH_COMMAND" >&2' ERR
 trap 'status=$?; kill $(jobs -p) 2>/dev/null || true; wait; exit $status' EXIT
 vatkeep() {
     local log
-    case $1 in up | run | dashboard) log=$(mktemp -p "$SCRATCH") ;; *) command vatkeep "$@"; return ;; esac
+    case $1 in up | run | dashboard | worker) log=$(mktemp -p "$SCRATCH") ;; *) command vatkeep "$@"; return ;; esac
     "$(type -P vatkeep)" "$@" >"$log" 2>&1 &
     until case $1 in
         up) grep -q '^Ready' "$log" ;;
         run) command vatkeep -d "${2:-${VATKEEP_DIR:-.}}" status 2>&1 | grep -E '^(incarnation|copy) ' >/dev/null ;;
-        dashboard) grep -q http "$log" ;;
+        dashboard | worker) grep -q http "$log" ;;
     esac; do
         kill -0 $! || { cat "$log"; return 1; }
         sleep 0.05

@@ -18,6 +18,7 @@ mod docs;
 mod dropped;
 mod fixtures;
 mod governors;
+mod iso20022;
 mod lives;
 mod local;
 mod lost_urls;

@@ -118,6 +118,22 @@ impl Certificate {
     }
 }
 
+/// For a server that is no kernel. It reads its files again as a kernel does, and prints what is amiss.
+pub fn server_tls(files: &ClientTls) -> Result<Arc<ServerConfig>> {
+    let certificate = Certificate::open(Path::new(""), files)?;
+    let (config, mut said) = (certificate.server_config()?, None);
+    std::thread::spawn(move || {
+        loop {
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let warning = certificate.refresh(Time(now));
+            warning.iter().filter(|_| warning != said).for_each(|it| eprintln!("{it}"));
+            said = warning;
+            std::thread::sleep(READ_EVERY);
+        }
+    });
+    Ok(config)
+}
+
 impl ResolvesServerCert for Certificate {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         Some(lock(&self.current).0.clone())

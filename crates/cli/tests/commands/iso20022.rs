@@ -1,0 +1,265 @@
+//! `worker iso20022`, between the banks of `up --banks`.
+
+use std::process::Command;
+
+use serde_json::json;
+use vatkeep_local::Process;
+
+use crate::harness::{At, PATIENCE, VATKEEP, Workshop, eventually, eventually_within};
+
+const PAYMENT: &str = include_str!("../../../../examples/iso20022/pacs.008.xml");
+const VERDICT: &str = include_str!("../../../../examples/iso20022/pacs.002.xml");
+const INQUIRY: &str = include_str!("../../../../examples/iso20022/pacs.028.xml");
+const RETURN: &str = include_str!("../../../../examples/iso20022/pacs.004.xml");
+const SECRET: &str = "0123456789abcdef0123456789abcdef";
+
+fn between<'a>(text: &'a str, start: &str, end: &str) -> &'a str {
+    let (_, rest) = text.split_once(start).unwrap_or_else(|| panic!("{start} is not in {text}"));
+    rest.split_once(end).unwrap().0
+}
+
+/// As in `200 RJCT AC04`, or `422 AM12`.
+fn gist((status, text): &(u16, String)) -> String {
+    let tags = ["<TxSts>", "<Cd>", "<RjctgPtyRsn>"].into_iter().filter(|it| text.contains(it));
+    tags.fold(status.to_string(), |all, tag| all + " " + between(text, tag, "<"))
+}
+
+struct Bank {
+    at: At,
+    core: String,
+    url: String,
+    worker: Option<Process>,
+    cursor: tokio::sync::Mutex<String>,
+}
+
+impl Bank {
+    async fn open(shop: &mut Workshop, kernel: &str) -> Self {
+        let at = At(shop.dir.path().join("net").join(kernel));
+        at.ok("call ledger open_accounts 100 1 0 true").await;
+        at.ok("call bank use_core 100").await;
+        let core = at.call("bank core").await["$ref"].as_str().unwrap().to_owned();
+        let url = format!("http://127.0.0.1:{}", shop.ports(1));
+        let mut bank = Self { at, core, url, worker: None, cursor: Default::default() };
+        bank.restart(shop).await;
+        bank
+    }
+
+    async fn restart(&mut self, shop: &Workshop) {
+        self.worker = None;
+        let mut command = Command::new(VATKEEP);
+        command.args(["worker", "iso20022", &self.core, "--listen", &self.url["http://".len()..]]);
+        command
+            .args(["--banks", "banks.toml", "--secret", "secret"])
+            .current_dir(self.at.0.parent().unwrap());
+        let log = self.at.0.join("worker.log");
+        _ = std::fs::remove_file(&log);
+        self.worker = Some(shop.spawn(&mut command, &log));
+        eventually("it listens", async || std::fs::read_to_string(&log).unwrap().contains("listening")).await;
+    }
+
+    async fn ask(&self, path: &str, body: Option<&str>, secret: &str) -> (u16, String) {
+        let url = reqwest::Url::parse(&format!("{}{path}", self.url)).unwrap();
+        let client = vatkeep_node::http_builder(&url, None).no_proxy().build().unwrap();
+        let request = body.map_or(client.get(url.clone()), |it| client.post(url).body(it.to_owned()));
+        let response = request.bearer_auth(secret).send().await.unwrap();
+        (response.status().as_u16(), response.text().await.unwrap())
+    }
+
+    async fn post(&self, body: &str) -> String {
+        gist(&self.ask("/messages", Some(body), SECRET).await)
+    }
+
+    /// The next message with that event, from its key on.
+    async fn next(&self, event: &str) -> String {
+        let mut cursor = self.cursor.lock().await;
+        loop {
+            let (_, page) = self.ask(&format!("/messages?limit=1&after={cursor}"), None, SECRET).await;
+            *cursor = between(&page, "next=\"", "\"").to_owned();
+            if page.contains(&format!("event=\"{event}\"")) {
+                return between(&page, "<Message ", "</Message>").to_owned();
+            }
+        }
+    }
+
+    /// Accepts the next offer by its key, and returns it.
+    async fn accept(&self) -> String {
+        let offer = self.next("offered").await;
+        let path = format!("/messages?key={}", between(&offer, "key=\"", "\""));
+        assert_eq!(gist(&self.ask(&path, Some(VERDICT), SECRET).await), "200 ACSP");
+        offer
+    }
+
+    async fn has(&self, balance: i64) {
+        self.at
+            .until("call ledger balance 100", &format!(r#""balance":{balance},"held":0,"incoming":0"#))
+            .await;
+    }
+
+    /// Through JSON, as a core that does not speak ISO 20022.
+    async fn pay_plainly(&self, id: &str, amount: i64, details: serde_json::Value) -> serde_json::Value {
+        let deadline = jiff::Timestamp::now().as_millisecond() + 60_000;
+        let order = json!({"id": id, "account": 100, "to": "@south", "amount": amount, "deadline": deadline, "details": details});
+        self.at.call(format_args!("{} pay '{order}'", self.core)).await
+    }
+}
+
+async fn banks(shop: &mut Workshop) -> (Process, [Bank; 3]) {
+    let home = shop.dir.path().to_owned();
+    let network =
+        shop.spawn(Command::new(VATKEEP).args(["up", "--banks"]).current_dir(&home), &home.join("up.log"));
+    let log = || std::fs::read_to_string(home.join("up.log")).unwrap();
+    eventually_within(600, async || log().contains("Ready") || log().contains("error")).await;
+    assert!(log().contains("Ready"), "{}", log());
+    std::fs::write(home.join("net/banks.toml"), include_str!("../../../../examples/iso20022/banks.toml"))
+        .unwrap();
+    vatkeep_node::files::write_file(&home.join("net/secret"), SECRET.as_bytes(), 0o600).unwrap();
+    (network, [Bank::open(shop, "k1").await, Bank::open(shop, "k2").await, Bank::open(shop, "k3").await])
+}
+
+#[tokio::test]
+async fn each_message_moves_money_once_and_says_only_what_is_so() {
+    let mut shop = Workshop::new();
+    let (_network, [mut north, mut south, west]) = banks(&mut shop).await;
+
+    assert_eq!(gist(&north.ask("/messages", Some(PAYMENT), &SECRET[1..]).await), "401 AG01");
+    assert_eq!(gist(&north.ask("/messages", None, "").await), "401 AG01");
+    let line =
+        format!("worker iso20022 {} --banks banks.toml --secret secret --listen 0.0.0.0:0", north.core);
+    north.at.refuses(line, "needs --certificate").await;
+    assert_eq!(north.post(&(PAYMENT.to_owned() + &" ".repeat(3 << 20))).await, "413 FF01");
+    assert_eq!(
+        north.post(&PAYMENT.replace("<Ustrd>", &format!("{}<Ustrd>", "<Ustrd>a</Ustrd>".repeat(500)))).await,
+        "413 FF01"
+    );
+    assert_eq!(north.post(&PAYMENT.replace("SOUTFRPP", "NONEFRPP")).await, "422 CNOR");
+    assert_eq!(north.post(&PAYMENT.replace("2026-", "2999-")).await, "422 DT01");
+    assert_eq!(north.post(INQUIRY).await, "200 PDNG NOOR");
+
+    // Both workers are killed between the offer and its verdict.
+    let offer = tokio::select! {
+        early = north.post(PAYMENT) => panic!("{early}"),
+        offer = south.next("offered") => offer,
+    };
+    assert!(offer.contains("<Nm>Baker &amp; Sons</Nm>") && offer.contains(r#"bank="north""#), "{offer}");
+    north.restart(&shop).await;
+    south.restart(&shop).await;
+    assert_eq!(north.post(INQUIRY).await, "200 PDNG");
+    assert_eq!(south.post(VERDICT).await, "200 ACSP");
+    for bank in [&north, &south] {
+        assert!(bank.next("committed").await.contains("<OrgnlTxId>rent-1</OrgnlTxId><TxSts>ACSC<"));
+    }
+    assert_eq!(north.post(PAYMENT).await, "200 ACSC");
+    assert_eq!(north.post(&PAYMENT.replace("message-1", "resent")).await, "200 ACSC");
+    assert_eq!(north.post(&PAYMENT.replace("45.00", "46.00")).await, "409 AM05");
+    assert_eq!(north.post(INQUIRY).await, "200 ACSC");
+    assert_eq!(north.post(&INQUIRY.replace("invoice-17", "another")).await, "200 PDNG NOOR");
+    assert_eq!(south.post(INQUIRY).await, "200 PDNG NOOR");
+
+    let second = PAYMENT.replace("rent-1", "rent-2");
+    let decline = async {
+        let key = between(&south.next("offered").await, "key=\"", "\"").to_owned();
+        let verdict =
+            VERDICT.replace("ACCP</TxSts>", "RJCT</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>");
+        let both = format!(
+            r#"<Messages><Message key="bad">{verdict}</Message><Message key="{key}">{verdict}</Message></Messages>"#
+        );
+        let (_, answers) = south.ask("/messages", Some(&both), SECRET).await;
+        assert_eq!(Vec::from_iter(answers.split("status=\"").skip(1).map(|it| &it[..3])), ["422", "200"]);
+    };
+    assert_eq!(tokio::join!(north.post(&second), decline).0, "200 RJCT AC04");
+    assert_eq!(north.post(&second).await, "200 RJCT AC04");
+    assert_eq!(south.post(&RETURN.replace("rent-1", "rent-2")).await, "422 NOOR");
+
+    // Two returns of one amount are two, and a repeat of either is none.
+    let returns = [RETURN.to_owned(), RETURN.replace("return-1", "return-2")];
+    for (place, message) in returns.iter().enumerate() {
+        let (status, offer) = tokio::join!(south.post(message), north.accept());
+        assert!(
+            status == "200 ACSC" && offer.contains(&format!("<RtrId>return-{}<", place + 1)),
+            "{status} {offer}"
+        );
+    }
+    for message in &returns {
+        assert_eq!(south.post(message).await, "200 ACSC");
+        assert_eq!(south.post(&message.replace("5.00", "6.00")).await, "409 AM05");
+    }
+    assert_eq!(
+        south.post(&RETURN.replace("return-1", "return-3").replace("5.00", "35.01")).await,
+        "422 AM09"
+    );
+    south.has(3500).await;
+
+    // Another bank cannot show South one thing and pay another.
+    let holder = |name: &str| json!({"account": "0042", "name": name});
+    let data = json!({"$bytes": base64::Engine::encode(&base64::prelude::BASE64_STANDARD, PAYMENT)});
+    let lie = north.pay_plainly("lie", 1, json!({"payer": holder("A"), "payee": holder("B"), "data": data}));
+    let long = north.pay_plainly("long", 1, json!({"payer": holder(&"A".repeat(141)), "payee": holder("B")}));
+    let refused = async {
+        assert_eq!(west.post(PAYMENT).await, "200 RJCT AGNT");
+        let (lie, long) = tokio::join!(lie, long);
+        assert_eq!([&lie["code"], &long["code"]], ["AM09", "FF01"]);
+        north.pay_plainly("plain", 7, json!({"payer": holder("A <B>"), "payee": holder("B")})).await
+    };
+    let (plain, offer) = tokio::join!(refused, south.accept());
+    assert_eq!(plain["outcome"], "committed");
+    assert!(
+        offer.contains(">0.07<")
+            && offer.contains("<Nm>A &lt;B&gt;</Nm></Dbtr><DbtrAcct><Id><Othr><Id>0042<"),
+        "{offer}"
+    );
+    south.has(3507).await;
+
+    let (_, entries) = south.ask("/entries", None, SECRET).await;
+    let (_, statement) =
+        south.ask("/statement?since=2026-01-01T00:00:00Z&before=2999-01-01T00:00:00Z", None, SECRET).await;
+    let amounts = |text: &str| {
+        let each = text.split("<Amt Ccy=\"EUR\">").skip(1);
+        Vec::from_iter(
+            each.map(|it| format!("{} {}", between(it, "<CdtDbtInd>", "<"), it.split_once('<').unwrap().0)),
+        )
+    };
+    assert_eq!(amounts(&entries), ["CRDT 45.00", "DBIT 5.00", "DBIT 5.00", "CRDT 0.07"]);
+    assert_eq!(
+        amounts(&statement),
+        [&["CRDT 0.00".into(), "CRDT 35.07".into()][..], &amounts(&entries)].concat()
+    );
+}
+
+#[tokio::test]
+async fn a_rejected_return_is_not_paid_after_a_restore_has_given_its_part_to_another() {
+    let mut shop = Workshop::new();
+    let (_network, [north, south, _]) = banks(&mut shop).await;
+    assert_eq!(tokio::join!(north.post(PAYMENT), south.accept()).0, "200 ACSC");
+    south.has(4500).await;
+    south.at.ok("backup south.backup").await;
+    let with_verdict = async |message: &str, verdict: &str| {
+        let answer_all = async {
+            loop {
+                let path = format!("/messages?key={}", between(&north.next("offered").await, "key=\"", "\""));
+                north.ask(&path, Some(&VERDICT.replace("ACCP", verdict)), SECRET).await;
+            }
+        };
+        let insist = async {
+            loop {
+                match south.post(message).await {
+                    busy if busy.starts_with("503") => tokio::time::sleep(PATIENCE / 1000).await,
+                    answer => return answer,
+                }
+            }
+        };
+        tokio::select! {
+            () = answer_all => unreachable!(),
+            answer = tokio::time::timeout(PATIENCE, insist) => answer.unwrap(),
+        }
+    };
+    assert_eq!(with_verdict(RETURN, "RJCT").await, "200 RJCT MS03");
+
+    south.at.ok("stop").await;
+    std::fs::remove_dir_all(south.at.0.join("store")).unwrap();
+    south.at.ok("restore south.backup --yes --new-incarnation").await;
+    let _restored = shop.run(&south.at).await;
+    assert!(with_verdict(&RETURN.replace("return-1", "return-2"), "ACCP").await.starts_with("200 RJCT"));
+    assert_eq!(with_verdict(RETURN, "ACCP").await, "409 NARR");
+    assert_eq!(north.post(PAYMENT).await, "200 ACSC");
+    south.has(4500).await;
+}

@@ -1,0 +1,151 @@
+//! The pacs.002: how a payment stands, and a core's verdict on one.
+
+use uuid::Uuid;
+use vatkeep_client::{
+    cores::{CorePayment, State, Verdict},
+    payments::{Payment, PaymentOutcome},
+};
+
+use crate::{
+    message::{Kind, Message, References},
+    refusal::{Refusal, Result},
+    values::{self, Money},
+    xml::{Element, pieces},
+};
+
+const ACCEPTED: [&str; 5] = ["ACCP", "ACTC", "ACSP", "ACSC", "ACCC"];
+/// The bank's limit.
+const MOST_REASON_BYTES: usize = 256;
+
+/// ISO's code for each of the bank's and the escrow's.
+fn iso_code(code: &str) -> Option<&str> {
+    Some(match code {
+        "expired" | "timed_out" => "AB01",
+        "no_bank" | "no_core" => "CNOR",
+        "insufficient_funds" => "AM04",
+        "over_cap" | "over_limit" | "over_account_limit" | "overflow" => "AM23",
+        "screened" => "RR04",
+        "cancelled" | "by_operator" => "DS02",
+        "not_allowed" => "AG01",
+        "frozen" | "account_closed" | "no_account" | "hold_lost" | "busy" | "declined" => "ED05",
+        "ledger_unavailable" | "refunded_before" => "ED05",
+        _ => return None,
+    })
+}
+
+fn is_iso_code(code: &str) -> bool {
+    code.len() == 4 && code.bytes().all(|it| it.is_ascii_uppercase() || it.is_ascii_digit())
+}
+
+/// A payment's ID in 35 characters, which is the same in each message about it.
+pub fn system_reference(id: &str) -> String {
+    match Uuid::try_parse(id) {
+        _ if values::fits(id, 35) => id.to_owned(),
+        Ok(uuid) => uuid.simple().to_string(),
+        Err(_) => crate::message::lasting_id(&[id]),
+    }
+}
+
+#[derive(Default)]
+pub struct Status<'a> {
+    /// `None` if it is not known.
+    pub state: Option<State>,
+    pub code: Option<&'a str>,
+    pub reason: Option<&'a str>,
+    pub id: Option<&'a str>,
+    pub amount: Option<i64>,
+}
+
+impl<'a> Status<'a> {
+    pub fn of(CorePayment { state, id, amount, code, reason, .. }: &'a CorePayment) -> Self {
+        let (code, reason) = (code.as_deref(), reason.as_deref());
+        Self { state: Some(*state), code, reason, id: Some(id), amount: Some(*amount) }
+    }
+
+    pub fn of_outcome(Payment { outcome, id, amount, code, reason, .. }: &'a Payment) -> Self {
+        let state = match outcome {
+            PaymentOutcome::Committed => Some(State::Committed),
+            PaymentOutcome::Refunded => Some(State::Released),
+            _ => None,
+        };
+        Self { state, code: code.as_deref(), reason: reason.as_deref(), id: Some(id), amount: Some(*amount) }
+    }
+
+    pub fn write(&self, money: &Money, about: &References) -> String {
+        self.write_as((&Uuid::new_v4().simple().to_string(), values::now_ms()), money, about)
+    }
+
+    pub fn write_as(&self, header: (&str, u64), money: &Money, about: &References) -> String {
+        let status = match self.state {
+            Some(State::Committed) => "ACSC",
+            Some(State::Released) => "RJCT",
+            Some(State::Accepted) => "ACSP",
+            _ => "PDNG",
+        };
+        let code = self.code.or((status == "RJCT").then_some("ED05"));
+        Kind::Status.write(
+            header,
+            |_| {},
+            |out| {
+                about.write_as_original(out);
+                out.leaf("TxSts", status);
+                if let Some(code) = code {
+                    out.nest("StsRsnInf", |out| {
+                        let mut text = self.reason.unwrap_or_default().to_owned();
+                        match iso_code(code) {
+                            Some(iso) => {
+                                out.leaf("Rsn/Cd", iso);
+                                text = format!("{code}: {text}");
+                            }
+                            None => {
+                                out.prose(if is_iso_code(code) { "Rsn/Cd" } else { "Rsn/Prtry" }, code, 35)
+                            }
+                        }
+                        pieces(&text, 105).for_each(|it| out.leaf("AddtlInf", it));
+                    });
+                }
+                out.maybe("ClrSysRef", &self.id.map(system_reference));
+                if let Some(amount) = self.amount.filter(|it| *it > 0 && Money::can_show(*it)) {
+                    out.nest("OrgnlTxRef", |out| {
+                        money.write(out, "IntrBkSttlmAmt", amount);
+                        out.maybe("IntrBkSttlmDt", &about.day.map(|it| it.show()));
+                    });
+                }
+            },
+        )
+    }
+}
+
+pub fn declined(key: String, code: &str, reason: &str) -> Verdict {
+    let reason = &reason[..reason.floor_char_boundary(MOST_REASON_BYTES)];
+    Verdict { key, code: Some(code.to_owned()), reason: (!reason.is_empty()).then(|| reason.to_owned()) }
+}
+
+/// It has no key yet. A status of the group counts if the transaction has none.
+pub fn verdict(message: &Message) -> Result<Verdict> {
+    let places = [(message.transaction()?, "TxSts"), (message.body.find("OrgnlGrpInfAndSts")?, "GrpSts")];
+    let (mut statuses, mut reasons) = (Vec::new(), Vec::<&Element>::new());
+    for (place, name) in places.into_iter().filter_map(|(place, name)| Some((place?, name))) {
+        statuses.extend(place.text_at(name)?);
+        reasons.extend(place.all("StsRsnInf"));
+    }
+    if !statuses.is_empty() && statuses.iter().all(|it| ACCEPTED.contains(it)) {
+        return Ok(Verdict::default());
+    }
+    if statuses.first() != Some(&"RJCT") {
+        let (said, accepted) = (statuses.join(" and "), ACCEPTED.join(", "));
+        return Err(Refusal::unfit(
+            "FF01",
+            format!("a verdict is RJCT or one of {accepted}, not `{said:.20}`"),
+        ));
+    }
+    let nothing = Element::default();
+    let reason = reasons.first().copied().unwrap_or(&nothing);
+    let code = values::identifier(reason, "Rsn/Cd")?.or(values::identifier(reason, "Rsn/Prtry")?);
+    let code = code.as_deref().map_or("MS03", |it| &it[..it.floor_char_boundary(35)]);
+    Ok(declined(
+        String::new(),
+        code,
+        &Vec::from_iter(reason.all("AddtlInf").map(|it| &it.text[..])).join(" "),
+    ))
+}

@@ -1,0 +1,150 @@
+//! The two messages that move money: a pacs.008 and a pacs.004.
+
+use vatkeep_client::{
+    Bytes,
+    cores::{Details, Holder},
+};
+
+use crate::{
+    Agents,
+    message::{Kind, Message, References},
+    refusal::{Refusal, Result},
+    values::{Day, Money, day, field, identifier},
+    xml::{self, Element},
+};
+
+pub const NOT_PROVIDED: &str = "NOTPROVIDED";
+
+pub struct Transfer<'a> {
+    pub message: Message<'a>,
+    pub transaction: &'a Element,
+    /// A return's `RtrId` is its `transaction`.
+    pub references: References,
+}
+
+impl<'a> Transfer<'a> {
+    pub fn read(message: Message<'a>) -> Result<Self> {
+        let group = message.group;
+        let transaction =
+            message.transaction()?.ok_or_else(|| Refusal::unfit("AM18", "it has no transaction"))?;
+        let references = match message.kind {
+            Kind::Payment => {
+                transaction.need("PmtId/EndToEndId")?;
+                References::read(group, transaction.need("PmtId")?, "")?
+            }
+            _ => {
+                let References { end_to_end, uetr, .. } = message.original()?;
+                let own = References::read(group, &Element::default(), "")?;
+                References { transaction: identifier(transaction, "RtrId")?, end_to_end, uetr, ..own }
+            }
+        };
+        ["MsgId", "CreDtTm", "NbOfTxs"].iter().try_for_each(|name| group.need(name).map(drop))?;
+        field(group, "NbOfTxs", "1", |it| (it.trim_start_matches('0') == "1").then_some(()))?;
+        let day =
+            day(transaction, "IntrBkSttlmDt")?.or(day(group, "IntrBkSttlmDt")?).or(references.creation_day());
+        let references = References { name: Some(message.kind.version().to_owned()), day, ..references };
+        Ok(Self { message, transaction, references })
+    }
+
+    pub fn day(&self) -> Day {
+        self.references.day.expect("it has the time of its creation")
+    }
+
+    fn is_return(&self) -> bool {
+        self.message.kind == Kind::Return
+    }
+
+    pub fn amount(&self, money: &Money) -> Result<i64> {
+        let (name, total) = match self.is_return() {
+            true => ("RtrdIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"),
+            false => ("IntrBkSttlmAmt", "TtlIntrBkSttlmAmt"),
+        };
+        let (amount, group) = (money.read(self.transaction.need(name)?)?, self.message.group);
+        let totals =
+            [group.find(total)?.map(|it| money.read(it)), group.find("CtrlSum")?.map(|it| money.count(it))];
+        match totals.into_iter().flatten().all(|it| it.is_ok_and(|it| it == amount)) {
+            true => Ok(amount),
+            false => Err(Refusal::unfit("AM10", format!("the total in `GrpHdr` is not its `{name}`"))),
+        }
+    }
+
+    /// The first of those agents that is a bank of the scheme.
+    fn first_bank<'b>(
+        agents: &'b Agents,
+        places: impl IntoIterator<Item = (Option<&'a Element>, &'static str)>,
+    ) -> Result<Option<&'b str>> {
+        for (parent, path) in places {
+            if let Some(agent) = parent.map_or(Ok(None), |it| it.find(path))?
+                && let Some(bank) = agents.bank_of(agent)?
+            {
+                return Ok(Some(bank));
+            }
+        }
+        Ok(None)
+    }
+
+    /// An agent that is not in the table, such as the scheme itself, is passed over.
+    pub fn receiver<'b>(&self, agents: &'b Agents) -> Result<Option<&'b str>> {
+        let (own, group) = (Some(self.transaction), Some(self.message.group));
+        let last = if self.is_return() { "RtrChain/CdtrAgt" } else { "CdtrAgt" };
+        Self::first_bank(agents, [(own, "InstdAgt"), (group, "InstdAgt"), (own, "IntrmyAgt1"), (own, last)])
+    }
+
+    /// Whether it names no other bank of the scheme as its sender.
+    pub fn may_be_from(&self, agents: &Agents, bank: &str) -> Result<bool> {
+        let claims = [self.transaction, self.message.group]
+            .map(|it| Self::first_bank(agents, [(Some(it), "InstgAgt")]));
+        claims.into_iter().try_fold(true, |all, claim| Ok(all && claim?.is_none_or(|it| it == bank)))
+    }
+
+    fn holder(&self, role: &str) -> Result<Holder> {
+        let (within, party) = if self.is_return() { ("RtrChain/", "/Pty") } else { ("", "") };
+        let text = |path: String| self.transaction.text_at(&path);
+        let iban = text(format!("{within}{role}Acct/Id/IBAN"))?;
+        let account = iban.or(text(format!("{within}{role}Acct/Id/Othr/Id"))?).filter(|it| !it.is_empty());
+        let name = text(format!("{within}{role}{party}/Nm"))?.unwrap_or_default();
+        Ok(Holder { account: account.unwrap_or(NOT_PROVIDED).to_owned(), name: name.to_owned() })
+    }
+
+    /// The whole document is their `data`. The rest is for a core that does not read it.
+    pub fn details(&self) -> Result<Details> {
+        let lines = self.transaction.find("RmtInf")?.into_iter().flat_map(|it| it.all("Ustrd"));
+        let remittance = Vec::from_iter(lines.map(|it| &it.text[..])).join("\n");
+        Ok(Details {
+            payer: self.holder("Dbtr")?,
+            payee: self.holder("Cdtr")?,
+            end_to_end_id: self.references.end_to_end.clone(),
+            remittance: Some(remittance).filter(|it| !it.is_empty()),
+            data: Some(Bytes(self.message.document.write().into_bytes())),
+            return_of: None,
+        })
+    }
+}
+
+/// The `data` of a payment's details, if it is XML.
+pub struct Carried(Element);
+
+impl Carried {
+    pub fn of(details: Option<&Details>) -> Self {
+        let data = details.and_then(|it| it.data.as_ref());
+        Self(data.and_then(|it| xml::parse(&it.0).ok()).unwrap_or_default())
+    }
+
+    pub fn message(&self, kind: Kind) -> Option<Message<'_>> {
+        Message::within(&self.0).ok().filter(|it| it.kind == kind)
+    }
+
+    pub fn transfer(&self, kind: Kind) -> Option<Transfer<'_>> {
+        Transfer::read(self.message(kind)?).ok()
+    }
+
+    /// Whether it is that transaction, under whatever header.
+    pub fn is(&self, other: &Transfer) -> bool {
+        self.transfer(other.message.kind).is_some_and(|it| it.transaction == other.transaction)
+    }
+}
+
+/// Of the message that stands for a payment.
+pub fn kind_of(details: Option<&Details>) -> Kind {
+    if details.is_some_and(|it| it.return_of.is_some()) { Kind::Return } else { Kind::Payment }
+}
