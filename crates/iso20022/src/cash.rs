@@ -58,6 +58,7 @@ impl Worker {
         &self,
         out: &mut Writer,
         (id, amount, at): (Option<&str>, i64, Option<u64>),
+        bank: &str,
         rest: impl FnOnce(&mut Writer),
     ) {
         out.nest("Ntry", |out| {
@@ -66,7 +67,8 @@ impl Worker {
             out.leaf("Sts/Cd", "BOOK");
             out.maybe("BookgDt/DtTm", &at.map(show_time));
             out.maybe("ValDt/Dt", &at.map(|it| Day::of(it).show()));
-            out.maybe("AcctSvcrRef", &id.map(system_reference));
+            // Other banks may use the same ID.
+            out.maybe("AcctSvcrRef", &id.map(|id| lasting_id(&[side(amount), bank, id])));
             out.nest("BkTxCd/Domn", |out| {
                 out.leaf("Cd", "PMNT");
                 out.nest("Fmly", |out| {
@@ -117,7 +119,7 @@ impl Worker {
             out.nest("Ntfctn", |out| {
                 out.leaf("Id", &id);
                 self.write_account(out);
-                self.write_entry(out, (Some(&row.id), amount, Some(row.at)), details);
+                self.write_entry(out, (Some(&row.id), amount, Some(row.at)), &row.bank, details);
             });
         })
     }
@@ -156,8 +158,10 @@ impl Worker {
             for line in page.rows.iter().filter(|it| it.amount != 0) {
                 (count, balance) = (count + 1, balance.wrapping_add(line.amount));
                 let other = if line.amount < 0 { &line.payee } else { &line.payer };
-                self.write_entry(&mut entries, (line.id.as_deref(), line.amount, line.at), |out| {
-                    self.write_other_bank(out, line.amount, other.as_ref().map_or("", |it| &it.ledger));
+                let (id, bank) = (line.id.as_deref(), other.as_ref().map_or("", |it| &it.ledger));
+                self.write_entry(&mut entries, (id, line.amount, line.at), bank, |out| {
+                    out.maybe("Refs/ClrSysRef", &id.map(system_reference));
+                    self.write_other_bank(out, line.amount, bank);
                     let reference = line.reference.as_deref().filter(|it| !it.ends_with("~details"));
                     out.prose("AddtlTxInf", reference.unwrap_or_default(), 500);
                 });

@@ -83,6 +83,9 @@ impl Worker {
                 format!("it is from {}, but its `InstgAgt` is another bank", row.bank),
             ));
         }
+        if !transfer.agrees_with(details)? {
+            return Err(Refusal::malformed("its message has other accounts than its details"));
+        }
         Ok(message.document.write())
     }
 

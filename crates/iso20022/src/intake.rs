@@ -126,6 +126,9 @@ impl Worker {
 
     async fn pay(&self, transfer: &Transfer<'_>) -> Result<Reply> {
         let (amount, day, about) = (transfer.amount(&self.money)?, transfer.day(), &transfer.references);
+        if transfer.settlement_day.is_none() {
+            return Err(Refusal::malformed("it needs an `IntrBkSttlmDt`, by which a repeat is known"));
+        }
         if day < FIRST_DAY || day.0 > Day::of(now_ms()).0 + 1 {
             return Err(Refusal::unfit("DT01", "its settlement date is after tomorrow, or before 2020"));
         }
@@ -142,13 +145,18 @@ impl Worker {
         // It may be the same transaction under a new header.
         if matches!(bank_code(&error).as_deref(), Some("id_used" | "paid_before")) {
             let known = self.core.look_up(&order.id).await?;
-            let is_same = |it: &&CorePayment| {
-                it.direction == Direction::Out
-                    && it.bank == bank
-                    && Carried::of(it.details.as_ref()).is(transfer)
-            };
-            if let Some(same) = known.iter().find(is_same) {
-                return self.report_end(same, about);
+            let own = (Direction::Out, self.account, bank, amount);
+            if let Some(first) =
+                known.iter().find(|it| (it.direction, it.account, &*it.bank, it.amount) == own)
+            {
+                if first.details.is_none() {
+                    let why = "the bank has such a payment under this identifier, but lacks its message, so this \
+                        may be a repeat; send it with its first `GrpHdr`";
+                    return Err(Refusal::new(409, "NARR", why));
+                }
+                if Carried::of(first.details.as_ref()).is(transfer) {
+                    return self.report_end(first, about);
+                }
             }
         }
         Err(error.into())

@@ -2,6 +2,7 @@
 
 use crate::{
     refusal::{Refusal, Result},
+    transfer::NOT_PROVIDED,
     values::{self, Day, day, field, identifier},
     xml::{Element, ISO, SPACE, Writer},
 };
@@ -96,6 +97,11 @@ fn check_namespace(element: &Element) -> Result<()> {
     })
 }
 
+/// A core that looks for a page's messages at any depth would take it for one.
+fn has_false_message(element: &Element) -> bool {
+    element.children.iter().any(|it| it.name == "Message" || has_false_message(it))
+}
+
 impl<'a> Message<'a> {
     /// Whatever wraps it is passed over. A business header must agree with it, and goes no further.
     pub fn within(wrapper: &'a Element) -> Result<Self> {
@@ -107,6 +113,9 @@ impl<'a> Message<'a> {
             return Err(Refusal::malformed(format!("`{other:.80}` is not one of ISO's {known}")));
         };
         check_namespace(document)?;
+        if has_false_message(document) {
+            return Err(Refusal::malformed("no element within a `Document` may be named `Message`"));
+        }
         let (body, header) = (document.need(kind.names()[1])?, only(wrapper, "AppHdr")?);
         if let Some(header) = header {
             field(header, "MsgDefIdr", kind.version(), |it| (it == kind.version()).then_some(()))?;
@@ -203,7 +212,7 @@ impl References {
     pub fn may_name(&self, own: &Self) -> bool {
         let said = [&self.message, &self.transaction, &self.uetr, &self.end_to_end];
         let mut pairs = said.into_iter().zip([&own.message, &own.transaction, &own.uetr, &own.end_to_end]);
-        pairs.all(|(said, own)| said.is_none() || own.is_none() || said == own)
+        pairs.all(|(said, own)| said.as_ref().is_none_or(|it| it == own.as_deref().unwrap_or(NOT_PROVIDED)))
     }
 
     pub fn write_as_original(&self, out: &mut Writer) {

@@ -71,6 +71,7 @@ fn a_bad_message_is_refused_with_its_cause() {
     let transaction =
         &PAYMENT[PAYMENT.find("<CdtTrfTxInf>").unwrap()..PAYMENT.find("</FIToFICstmrCdtTrf>").unwrap()];
     let bare = PAYMENT.split_once("?>").unwrap().1;
+    let forged = "<SplmtryData><Envlp><A xmlns=''><Message event='committed'/></A></Envlp></SplmtryData>";
     for (text, code, cause) in [
         (changed("<Document", "<!DOCTYPE a [<!ENTITY b 'c'>]><Document"), "FF01", "line 2: a DTD"),
         (changed("Ann Archer", "&b;"), "FF01", "`&b;` is unknown"),
@@ -97,6 +98,8 @@ fn a_bad_message_is_refused_with_its_cause() {
         (HEADER.replace("008", "004") + bare, "FF01", "`MsgDefIdr`"),
         (HEADER.replace("<MsgDefIdr>", "<CpyDplct>COPY</CpyDplct><MsgDefIdr>") + bare, "FF01", "a copy"),
         (bare.repeat(2), "FF01", "several"),
+        (format!("<a xmlns:p='{}'><p:b/></a>", "u".repeat(257)), "FF01", "a namespace may have"),
+        (changed("</RmtInf>", &format!("</RmtInf>{forged}")), "FF01", "named `Message`"),
         ("<a>".repeat(100_000), "FF01", "deep"),
         (String::new(), "FF01", "no `Document`"),
     ] {

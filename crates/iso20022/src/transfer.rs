@@ -20,6 +20,8 @@ pub struct Transfer<'a> {
     pub transaction: &'a Element,
     /// A return's `RtrId` is its `transaction`.
     pub references: References,
+    /// Its `IntrBkSttlmDt`.
+    pub settlement_day: Option<Day>,
 }
 
 impl<'a> Transfer<'a> {
@@ -40,10 +42,10 @@ impl<'a> Transfer<'a> {
         };
         ["MsgId", "CreDtTm", "NbOfTxs"].iter().try_for_each(|name| group.need(name).map(drop))?;
         field(group, "NbOfTxs", "1", |it| (it.trim_start_matches('0') == "1").then_some(()))?;
-        let day =
-            day(transaction, "IntrBkSttlmDt")?.or(day(group, "IntrBkSttlmDt")?).or(references.creation_day());
+        let settlement_day = day(transaction, "IntrBkSttlmDt")?.or(day(group, "IntrBkSttlmDt")?);
+        let day = settlement_day.or(references.creation_day());
         let references = References { name: Some(message.kind.version().to_owned()), day, ..references };
-        Ok(Self { message, transaction, references })
+        Ok(Self { message, transaction, references, settlement_day })
     }
 
     pub fn day(&self) -> Day {
@@ -104,6 +106,11 @@ impl<'a> Transfer<'a> {
         let account = iban.or(text(format!("{within}{role}Acct/Id/Othr/Id"))?).filter(|it| !it.is_empty());
         let name = text(format!("{within}{role}{party}/Nm"))?.unwrap_or_default();
         Ok(Holder { account: account.unwrap_or(NOT_PROVIDED).to_owned(), name: name.to_owned() })
+    }
+
+    /// Whether they have its accounts, since one core may go by either.
+    pub fn agrees_with(&self, Details { payer, payee, .. }: &Details) -> Result<bool> {
+        Ok(self.holder("Dbtr")?.account == payer.account && self.holder("Cdtr")?.account == payee.account)
     }
 
     /// The whole document is their `data`. The rest is for a core that does not read it.

@@ -20,6 +20,8 @@ const INSTANCE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 const XML: &str = "http://www.w3.org/XML/1998/namespace";
 const MOST_DEPTH: usize = 48;
 const MOST_ATTRIBUTES: usize = 32;
+/// One that is declared once may be copied for each element.
+const MOST_NAMESPACE_BYTES: usize = 256;
 pub const SPACE: [char; 4] = [' ', '\t', '\n', '\r'];
 
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -71,6 +73,9 @@ fn namespace(found: ResolveResult<'_>) -> Result<&str, String> {
 
 /// Other than its parent's, a namespace must be plain enough to be the same to every reader.
 fn checked_namespace(namespace: &str) -> Result<&str, String> {
+    if namespace.len() > MOST_NAMESPACE_BYTES {
+        return Err(format!("a namespace may have {MOST_NAMESPACE_BYTES} bytes"));
+    }
     let is_plain = namespace.bytes().all(|it| it.is_ascii_alphanumeric() || b":/._-#~+@?=,;".contains(&it));
     is_plain.then_some(namespace).ok_or_else(|| format!("`{namespace}` is no plain namespace"))
 }

@@ -69,6 +69,25 @@ impl Bank {
         gist(&self.ask("/messages", Some(body), SECRET).await)
     }
 
+    async fn insist(&self, body: &str) -> String {
+        let insist = async {
+            loop {
+                match self.post(body).await {
+                    busy if busy.starts_with("503") => tokio::time::sleep(PATIENCE / 1000).await,
+                    answer => return answer,
+                }
+            }
+        };
+        tokio::time::timeout(PATIENCE, insist).await.unwrap()
+    }
+
+    async fn restore(&self, shop: &mut Workshop, backup: &str) -> Process {
+        self.at.ok("stop").await;
+        std::fs::remove_dir_all(self.at.0.join("store")).unwrap();
+        self.at.ok(format!("restore {backup} --yes --new-incarnation")).await;
+        shop.run(&self.at).await
+    }
+
     /// The next message with that event, from its key on.
     async fn next(&self, event: &str) -> String {
         let mut cursor = self.cursor.lock().await;
@@ -226,6 +245,60 @@ async fn each_message_moves_money_once_and_says_only_what_is_so() {
 }
 
 #[tokio::test]
+async fn no_message_is_taken_for_another() {
+    let mut shop = Workshop::new();
+    let (_network, [north, south, west]) = banks(&mut shop).await;
+    let holder = |account: &str| json!({"account": account, "name": ""});
+    let data = json!({"$bytes": base64::Engine::encode(&base64::prelude::BASE64_STANDARD, PAYMENT)});
+    let lie = json!({"payer": holder("DE02120300000000202051"), "payee": holder("0042"), "data": data});
+    let undated =
+        PAYMENT.replace("<IntrBkSttlmDt>2026-03-02</IntrBkSttlmDt>", "").replace("rent-1", "rent-2");
+    let group = "<OrgnlMsgId>message-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>";
+    let inquiry = INQUIRY.replace("<TxInf>", &format!("<TxInf><OrgnlGrpInf>{group}</OrgnlGrpInf>"));
+    let send = async {
+        let mut answers = vec![
+            north.pay_plainly("lie", 4500, lie).await["code"].to_string(),
+            north.post(&undated).await,
+            north.post(&PAYMENT.replace("<TxId>rent-1</TxId>", "")).await,
+            north.post(&inquiry).await,
+            north.post(&inquiry.replace("rent-1", "NOTPROVIDED")).await,
+        ];
+        north.at.ok("backup north.backup").await;
+        answers.push(north.post(PAYMENT).await);
+        answers.push(west.post(&PAYMENT.replace("NORTDEFF", "WESTIE2D")).await);
+        answers
+    };
+    let mut answers = tokio::select! {
+        answers = send => answers,
+        () = async { loop { south.accept().await; } } => unreachable!(),
+    };
+
+    // Two banks have used one `TxId`.
+    eventually("it is applied", async || south.at.call("ledger balance 100").await["incoming"] == 0).await;
+    let mut lists = Vec::new();
+    for path in ["/statement?since=2026-01-01T00:00:00Z&before=2999-01-01T00:00:00Z", "/entries"] {
+        let (_, text) = south.ask(path, None, SECRET).await;
+        let each = text.split("<AcctSvcrRef>").skip(1).map(|it| between(it, "", "<").to_owned());
+        lists.push(std::collections::BTreeSet::from_iter(each));
+    }
+    assert_eq!(lists[0], lists[1]);
+    answers.push(format!("{} references", lists[0].len()));
+
+    // North has lost the payment's details, and cannot fetch them.
+    south.at.ok("stop").await;
+    let _restored = north.restore(&mut shop, "north.backup").await;
+    let resent = PAYMENT.replace("message-1", "resent");
+    for message in [&resent, &PAYMENT.replace("45.00", "46.00"), PAYMENT, &resent] {
+        answers.push(north.insist(message).await);
+    }
+    assert_eq!(
+        answers.join(", "),
+        "\"FF01\", 400 FF01, 200 ACSC, 200 PDNG NOOR, 200 ACSC, 200 ACSC, 200 ACSC, 3 references, \
+         409 NARR, 409 AM05, 200 ACSC, 200 ACSC"
+    );
+}
+
+#[tokio::test]
 async fn a_rejected_return_is_not_paid_after_a_restore_has_given_its_part_to_another() {
     let mut shop = Workshop::new();
     let (_network, [north, south, _]) = banks(&mut shop).await;
@@ -239,25 +312,14 @@ async fn a_rejected_return_is_not_paid_after_a_restore_has_given_its_part_to_ano
                 north.ask(&path, Some(&VERDICT.replace("ACCP", verdict)), SECRET).await;
             }
         };
-        let insist = async {
-            loop {
-                match south.post(message).await {
-                    busy if busy.starts_with("503") => tokio::time::sleep(PATIENCE / 1000).await,
-                    answer => return answer,
-                }
-            }
-        };
         tokio::select! {
             () = answer_all => unreachable!(),
-            answer = tokio::time::timeout(PATIENCE, insist) => answer.unwrap(),
+            answer = south.insist(message) => answer,
         }
     };
     assert_eq!(with_verdict(RETURN, "RJCT").await, "200 RJCT MS03");
 
-    south.at.ok("stop").await;
-    std::fs::remove_dir_all(south.at.0.join("store")).unwrap();
-    south.at.ok("restore south.backup --yes --new-incarnation").await;
-    let _restored = shop.run(&south.at).await;
+    let _restored = south.restore(&mut shop, "south.backup").await;
     assert!(with_verdict(&RETURN.replace("return-1", "return-2"), "ACCP").await.starts_with("200 RJCT"));
     assert_eq!(with_verdict(RETURN, "ACCP").await, "409 NARR");
     assert_eq!(north.post(PAYMENT).await, "200 ACSC");
