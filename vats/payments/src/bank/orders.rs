@@ -468,7 +468,8 @@ async fn await_line(bank: Ref<Bank>, order: &Payment) -> Result<()> {
     match state {
         _ if bank.read(|bank| bank.known_outcome(key).is_some()) => Ok(()),
         IdState::Unused | IdState::Held => Err(under_way(&key.1)),
-        _ if order.is_open() => Ok(()),
+        // What version 0.6 paid from a split-off account never had a line here.
+        _ if order.is_open() || super::funds_if_any(bank, order.account).await?.is_none() => Ok(()),
         _ => {
             bank.update(|bank| {
                 bank.sendings.remove(key);
