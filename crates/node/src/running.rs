@@ -278,10 +278,9 @@ impl Running {
         let ended_us = self.shared.now().steady_us;
         self.port.note_turn(Duration::from_micros(ended_us - now.steady_us));
         self.busy_since_us = self.engine.is_ready().then_some(ended_us);
-        let was_withheld = self.withheld.is_some();
         self.open_gate()?;
-        // A batch may have waited for that record, and no input need come to seal it.
-        self.is_at_last_look |= was_withheld && self.withheld.is_none();
+        // A batch may have waited for a record that only now counts as durable, and no input need come to seal it.
+        self.is_at_last_look |= self.is_look_due && self.engine.has_batch();
         Ok(())
     }
 
