@@ -27,6 +27,8 @@ use crate::{
 
 /// A cut must fit in one note.
 const MOST_PENDING: usize = 100_000;
+/// Each is sought on the shelf, which reads tens of KiB, and a crank may read only so much.
+const PENDING_AT_ONCE: usize = 100;
 /// It sorts after every outcome's number, and any client can hold it.
 pub(super) const CARRIED: u64 = 1 << 52;
 const DIGEST_BYTES: usize = 8;
@@ -469,7 +471,7 @@ pub(super) async fn list_pending(hub: Ref<Hub>, round: u64) -> bool {
     let Some((_, after)) = windows.read(|windows| windows.listing) else { return false };
     let (last_try, page) = join(
         escrow.call::<u64>("last_try", ()),
-        escrow.call::<Page<Unfinished, u64>>("unfinished", (after,)),
+        escrow.call::<Page<Unfinished, u64>>("unfinished", (after, PENDING_AT_ONCE)),
     )
     .await;
     let page = last_try.ok().zip(page.ok());
