@@ -66,9 +66,6 @@ The generator was 110 ms late, so the waits are void.
 | Kernels with open calls | 4 |
 
 The books were read while payments still moved, which may explain most of those. It does not explain that the first hub's kernel had **five trapped calls**, with nothing in flight.
-If those were the escrow's flights, their tries keep their holds until an operator acts. The logs were not kept, so the trap is unknown, and the run was not repeated. This may be a loss.
-
-One guess is a flight that runs out of fuel, as when many tries on the hot account are deferred and begun again in one crank. The lists' new code in `escrow/replies.rs` and `hub/lists.rs` is not ruled out.
-To find out, run it with `--keep`, and read `vatkeep vat calls --stuck` and `vat logs` at the first kernel.
+A second run showed that the call which traps is [the hub's, as it closes a window](bugs/window-close-read-too-much.md), and not the escrow's. With that fixed, a third run had no trap, but still did not drain. Its audit was cut short, so the invariants remain unchecked.
 
 Loading a million accounts has no benchmark, and was not timed here.
