@@ -1,6 +1,6 @@
 # Cases whose steps the fixes changed
 
-The cases are those of the independent tests of 0.6.0. Each is right with its change, and a second reader checked the first four rows.
+The cases are those of the independent tests of 0.6.0. Each is right with its change, and a second reading checked the first four rows.
 
 | Case | Change |
 |---|---|

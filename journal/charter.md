@@ -98,5 +98,5 @@ A kernel that was behind its mark was first released by agreeing with any member
 An expulsion retires the member at every kernel, and each at which it held a reference then asks all the others about it. With a mandate's reference kept for each pair, that
 would be a million handshakes. So a [connection by name](paying-by-name.md) keeps none.
 
-A second reader found that a lapsed suspension ended with no alarm, that a key withdrawn between a founding's drafting and `join` stayed in the charter, and that
+A second reading found that a lapsed suspension ended with no alarm, that a key withdrawn between a founding's drafting and `join` stayed in the charter, and that
 `submit` took a card which the member's own changes had overtaken. Each now has a test.

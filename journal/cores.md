@@ -17,7 +17,7 @@ estimated at 42 to 50%, and their maps at 20%. The first stage was written befor
 | **Cranks run in rounds on lent rows, and one thread commits their drafts** | 1.7 to 2 times | Stage 1. A crank already wrote only to a draft. The rows are moved into an `Arc` for the round, so nothing is `unsafe`. |
 | **Maps in shards that any thread may write, log and evict** | 2.6 times | Stage 2. The shards are only in memory, so the store is the same. |
 
-[The manual](../docs/architecture.md#cores) has the design.
+[The manual](../docs/architecture.md#threads) has the design.
 
 ## What each stage gained
 

@@ -207,3 +207,19 @@ beside another fault. It also took a payment's planned hub for its real one duri
 
 The hand-written workloads found one of these six, and small random ones with overlapping faults found three. The other
 two came from repeating seeds and from planting a bug.
+
+## Late generators at national rates
+
+Runs were void with a generator that was from 10 ms to 4.5 s late. These were measured on a crowded machine, with the drill and its twelve kernels on four cores unless the row says otherwise.
+
+| Cause | Change | Late at p99, ms: before; after |
+|---|---|---|
+| A thread at nice -20 has a large share, but when it wakes it waits out the running thread's slice of 2.8 ms | The drill's threads ask for a slice of 0.1 ms, which Linux honours from 6.12. Kernels are given the usual one back. | 3.6, 5.2, 4.1; 1.3, 1.9, 1.1, in turn, at 18,000 swaps a second. One more run with the change, at 12,000, had 6.3. |
+| In `returning-members.toml`, each of 300 cuts had every connection judged against every rule, while a thread of the clients waited | A fault disturbs only the connections of its own ends | 3,042; 4.1, in one run each, with 306 kernels on all cores and a twentieth of the load |
+| Under overload, overdue operations take 80% of the drill's CPU, at the arrivals' priority | They give way, at nice -10 and with the usual slice. Dropped. | 1.3, 1.9, 1.1; 2.8, 1.0, 1.0 |
+| In `bulk.toml`, 10,000 arrivals have one time | None. Four threads need about 60 ms to send them, so that file is always void. | 55 |
+
+The profile of the arrivals' threads is flat: no function has over 6% of them. The proxies had 3% of the drill's CPU. So nothing was made cheaper.
+
+In an overload by name the drill took 77 core-seconds in all, and its kernels 185 in the load and the drain. Repeats and arrivals had about 45% of the drill each, and no function over 5%.
+A wrong guess was that thirteen of its threads spun. `top -H` shows each process's total in the row of its main thread, and every kernel has the drill's name.

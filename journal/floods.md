@@ -37,6 +37,51 @@ scheduler gave a long queue less time than a short one. The quiet peers' rounds 
 peer with 256 to 4,096 entries waiting was given more time than the short ones, the delay reached the peers that
 were causing it, and the bystanders' p99 fell from 2,005 ms to 87. [Scheduling](scheduling.md) has the prices.
 
+### When the least round is too much
+
+For 0.8.0, one run on an idle machine of 32 cores had a p99 of 3,022 ms and refused 2.3%. It had no timeline. Runs on a crowded machine then showed two separate stalls:
+this one at the release, and [another before it](#while-the-holds-are-made). Which of them the idle machine met is not known.
+
+At the release, the busiest kernel had up to 5,000 entries waiting. Its clients counted as a crowd, and had as little as 2% of its thread, while its timers had 5 to 7%.
+In a trace, rounds sank to their least size of 16 and still took 25 to 100 ms, for a quickest of 10. An acknowledgement covers only the first crank of the several
+that a timer sets off, and six kernels each sent the next round at once.
+
+So timers now **rest** after a round that met a queue, for four times its wait there and at most 250 ms. No rest goes past the 15 s. Drops do not rest.
+
+These are the swaps' p99 in the seconds after a release of 40,000, in ms, one range for each run. The machine's load was 105 to 235, and like runs differ several times.
+
+| | Least and worst second | The holds' p50, s |
+|---|---|---|
+| Before | 962 to 1,986; 1,489 to 3,021; 820 to 4,853; and one that was refusing before the release | 6.0, 6.6, 6.1 |
+| **Rests of four times** | 104 to 162; 746 to 2,077; 523 to 920; 240 to 467 | 3.8, 9.8, 8.0, 8.5 |
+| Of twice | 522 to 737 | 7.4 |
+| Clients are no crowd during a flood | 4,246 to 6,117 | 8.1 |
+| That, and rests of twice | 678 to 881 | 8.1 |
+
+In the model of its test, the peer's queue falls from 128 ms to 19, and 13% fewer timers run. That is the price: on a starved machine a flood reaches its 15 s sooner, and one of these runs did.
+
+At a load of 30 to 70 no gain could be shown. The whole workload's worst second after the release was 117, 135, 139 and 1,239 ms without rests, and 70, 110, 246 and 397 with them.
+A fifth run with them was refusing before the release. One run of 0.7.0 had 133. So this is no proven regression.
+
+Later the machine's load fell to between 7 and 19, and the whole workload was run in turn, with stores in memory and on disk.
+
+| | The swaps' p99, ms | The holds' p99, s |
+|---|---|---|
+| Before | 84, 108, 92 | 5.4, 4.5, 5.8 |
+| With rests | 48, 53, **1,220** | 6.6, 7.2, **21.9** |
+
+In the bad run the load rose from 19 to 50. It stalled from second 12, before the release, and refused 1.4%. The others passed, as did two more with rests, at 60 and 50 ms.
+
+We first guessed that a timer's cold row, which restarts the pacing, was to blame. The trace showed no restart during the flood.
+Putting the timers last, more patience and smaller rounds were tried only together, once, with no clear gain. [The patch](alternatives/floods-switches.patch) has them all.
+
+### While the holds are made
+
+This is not fixed. In the first 15 s the busiest kernel runs about 15,000 cranks a second in 50 vats, with a flat profile. On a crowded machine its thread ran for three quarters of the time, and waited for a processor for most of the rest.
+Of six runs at a load of 30 to 40, half of them with rests, two passed, with a p99 of 59 and 114 ms. The others missed in those seconds, and refused 0.7 to 20%. One run of 0.7.0 had a second of 3,035 ms there too.
+
+By reading, holds that have just begun count as calls under way. So the clients are always a crowd, and have the least share whenever one peer's queue is long. That was not tried.
+
 ## References that go together
 
 We expected the drops to be filling the streams, and they were already slowed for that by a fixed rest of 4 µs each.
@@ -53,3 +98,9 @@ With both changes, on 8 cores, the bystanders' p99 over the run was 119 and 144 
 were not measured apart.
 
 The two files' limits were set afterwards, to guard these gains. They are not independent targets.
+
+## Members that return together
+
+On an idle machine `returning-members.toml` has a p99 of 3.1 to 3.3 s, and refuses 0.3%. Version 0.7.0 missed it too. The cause was not found.
+A copy with 30 members, a third of their load and 15% of the banks' did not show it: the banks' p99 was 301 ms during the cut and 305 after, on a crowded machine.
+There the members' backlogs stayed in the lane for catching up, and the banks' streams stayed short.

@@ -43,7 +43,7 @@ The four middle rows ran on those commits before they were rebased.
 | The oracle judged an expiry by the order of IDs, which on several cores is not the order of sending | 13 | Corrected, and as strict |
 | The oracle did not know that a swamped outbox sheds clients' calls, or that a follower shares a forged name's doubt | 2 | [Looser](weakened-tests.md) |
 
-One seed of each cause was traced. The rest are counted by their symptoms, and passed after the fix. Each change to the oracle had a second reader. The first version of the excuse for shedding covered
+One seed of each cause was traced. The rest are counted by their symptoms, and passed after the fix. Each change to the oracle had a second reading. The first version of the excuse for shedding covered
 a whole seed, and took quadratic time, which stalled a scenario. It now covers one call.
 
 ## Planted bugs

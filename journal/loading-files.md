@@ -22,5 +22,13 @@ The machine was shared, and these are single runs, with real syncs, a directory 
 | The reader no longer makes an error for each row as it asks whether the next cell may be part of the amount | With `RUST_BACKTRACE` set, those errors had taken 48 s of the 109 |
 | A load of aliases is spelt, checked and logged in one crank, and not in eleven that each replayed the ones before. New aliases are checked with one read for all. | For a row's account, line and alias together, the bank's kernel took 62 µs before at a load of 30, and 38 after at a load of 50 |
 
-**The aim of 20 s for a million is not shown with aliases.** With the bank's lines on [shelves](shelves.md), a million rows took 44 s at a load of 50 to 65 on 32 cores. The bank's kernel had 33 s of CPU, and the command 6.6.
-No quiet machine was tried. About a fifth of that CPU was spent on cranks that ran aside, for which [aliases-as-items.patch](alternatives/aliases-as-items.patch) is an untimed guess. The rest of the profile is flat.
+With the bank's lines on [shelves](shelves.md), a million rows with aliases took 44 s at a load of 50 to 65 on 32 cores. `vatkeep-lab bench load` now times that, and checks a sample of the rows.
+With stores in memory and a load of 42, it took 19.1 and 19.4 s, and 28 while it was profiled. The bank's kernel took 22 µs a row, and is the limit.
+
+About a sixth of that is two threads that wait for each other, while a crank runs aside. The rest of the profile is flat. Neither of these helped, in two runs of each side by side:
+
+| Tried | The bank's kernel, µs a row |
+|---|---|
+| As it is | 25.6, 24.1 |
+| Each alias counts as an item: [aliases-as-items.patch](alternatives/aliases-as-items.patch) | 24.0, 24.4 |
+| Calls of 250 rows, 32 at once | 32.6, 33.2 |

@@ -16,6 +16,17 @@ a network of their own, so nothing took a reader from a first payment to a recov
 
 The script checks that every line of output in the manual is printed, in order. With the recovered balance changed in the text, it fails.
 
+## Payments by name come first
+
+Until 0.8 the manual began with an escrow at a bank, mandates passed by hand, and written legs. Hubs and `pay` came in chapter 6, though they are all that a bank in a scheme uses, and the chapters on failover, watching and recovery never used them.
+
+| Option | Result |
+|---|---|
+| Keep the order, and point ahead | Not chosen. A reader learns tellers, desks and legs before making the payment that needs none of them. |
+| A hub from chapter 2, with the core on the same network, and hand-made settlements last, on a network of their own | Chosen. It starts three networks, as before. Without the Rust vat it ran in 44 and 45 s, against 45 and 53, in turn on a busy machine. |
+
 ## What following it found
 
 A call by a vat's name, given to a follower just after its leader was killed, failed at once and said to run it at the dead copy. Commands now wait for the election.
+
+At a hub, `why` [denied a payment that was still open](bugs/why-denied-an-open-payment.md).

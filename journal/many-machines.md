@@ -1,6 +1,6 @@
 # The whole network on many machines
 
-Each size in the brief had been run alone. These runs put them together: 600 kernels, the peak, a hub with 12 million
+Each target size had been run alone. These runs put them together: 600 kernels, the peak, a hub with 12 million
 references, three copies, and machines that really lose power, are cut off and are destroyed.
 
 The machines were VMs (AMD EPYC) 2 to 3 ms apart. Their traffic passes through tunnels that use the VMs' own cores, about

@@ -100,3 +100,9 @@ With LTO, building the workspace's tests from nothing takes 56 CPU-minutes, so t
 The second row misses the limit of 32. The 5 MiB between the rows are the compiler's own code, which is mapped from the
 program's file and shared by all kernels on a machine. Unmapping it after a compile would lower the figure and free
 nothing, so it was not done. The anonymous part is what has grown, in part because the example modules have doubled.
+
+## The peak was in the set-up
+
+Five workloads missed their limits on memory, at 240 to 320 MiB, and batches were suspected. But a kernel of `bursts.toml` took 80 MiB under load, and had reached 284 before it.
+Eight deploys of one module were open at once, and each read its native code from the cache and then copied it. Threads that want one module now take turns, and the peak of one run was 153 MiB.
+The rest is probably those eight requests, of 4.8 MB each. The workloads' limits are this change's only test.

@@ -1,6 +1,6 @@
 # A review of the money changes of 0.6
 
-Someone who wrote none of [the payer's ownership of an ID](payer-owns-the-id.md) read it, and tried to break the [promises](../docs/promises.md#money) on real processes:
+An independent review read [the payer's ownership of an ID](payer-owns-the-id.md), and tried to break the [promises](../docs/promises.md#money) on real processes:
 two escrows and three ledgers, on five kernels with one copy each.
 
 ## What broke

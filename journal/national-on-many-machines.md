@@ -58,4 +58,26 @@ So three things gave out together, and each is the cost of small batches: a smal
 
 **The checker reports broken invariants, and the run cannot clear them.** The drain was abandoned, so each ledger was read at its own moment while thousands of payments a second were still made.
 It lists 26,647 payments as half applied, and 3,447 that were confirmed as missing. Its example of each was answered at 232 and 242 s, after the books had been read. With all answers from after 140 s left out, none that was confirmed is missing.
-That the half-applied ones have the same cause is likely, but was not shown. The drill should stop its clients before it reads the books.
+The drill now [stops its clients](reading-books-at-rest.md) before it reads the books. A [smaller collapse](pay-measured.md#was-any-invariant-truly-broken-none-that-a-smaller-collapse-shows) gave the same reports with the old drill, and none with the new, on one machine and on three.
+That had one copy and no fault. This run, with three copies and a site cut off, cannot be judged again from its history.
+
+## After the cure of full hubs
+
+**The question.** Spaced lots and refusals at the bank let one machine carry 49,000 payments a second, and drain. Quiet copies send a quarter fewer packets. Does the third by name now hold on thirty machines, and are its books right after a site is cut off?
+And does the first target's peak, `cluster-peak.toml`, hold with three copies? Its 1,800 processes do not fit one machine either.
+
+**Neither holds, but the books are right.** Both runs are of dc9098f3, and void: the generator was 14 and 23 ms late.
+
+| `cluster-third-by-name.toml`, `--alone 4`, the leaders' site cut off from 74 to 89 s | Before the cure | After |
+|---|---|---|
+| Committed a second, before the cut | 3,500 to 5,800 | 4,000 to 16,800; about 8,500 before the burst |
+| Refused at least once | 65% | 45% |
+| The median wait | 45 s | 9 s; 0.8 s before the burst |
+| The drain | Abandoned | 66 s |
+| CPU of all copies for a payment, µs | 13,500 | 7,300 |
+| Invariants | Not judged | All hold |
+
+Twelve seconds into the load, the threads of two of the four kernels that were alone were 66 and 77% full. A leaders' machine of the small banks had 12% idle, and its tunnel's thread was 81% full. So small members still set the limit, and the whole target was not run.
+
+`cluster-peak.toml` with three copies failed its set-up twice on 30 machines, where a third of them had every leader: connections timed out at ledgers and at the directory. On 29, with no delay added, it refused nothing, and every invariant held.
+Its p50 was 135 ms and its p99 2,100, against a limit of 50. The disks' p99 for a sync was 101 ms before the load.

@@ -3,7 +3,7 @@
 **Problem.** Several known losses had outlasted many fixes. Each needed either a cure or a reason to stop looking.
 
 **Method.** A fault counts as having none if there are two runs that the machines which are left cannot tell apart, and in one of them they must serve. Each argument was then given to
-an independent reader to refute. Those that stood are in [the known issues](../docs/known-issues.md#limits-that-have-no-cure). The rest stay open bugs.
+an independent reading to refute. Those that stood are in [the known issues](../docs/known-issues.md#limits-that-have-no-cure). The rest stay open bugs.
 
 ## Those that stood
 
@@ -19,8 +19,9 @@ an independent reader to refute. Those that stood are in [the known issues](../d
 | A kernel misses a decision | There was none, and the other members are away. | There was one, and it reaches only the member that was shut out. |
 | A reference dies with its giver | The giver gave it to no one, so the object must be collected. | The giver added a taker and handed it on, while cut off from the home. |
 | A fulfilled promise is in doubt, or waits | The call that was pipelined on it may yet arrive, and a later one must not overtake it. | It never will. One object has one local ID, so calls by way of the promise cannot be held apart. |
-| A URL from after the backup, with every list lost | Its holder revoked it during a cut, so a thief who has it must be refused. | No one revoked it. This one has had no second reader. |
+| A URL from after the backup, with every list lost | Its holder revoked it during a cut, so a thief who has it must be refused. | No one revoked it. This one has had no second reading. |
 | A URL that 0.7 gave after the backup, with the disk lost before any upgrade | It was a teller for account 1, so it must debit that. | It was a reader, or a teller for account 2. That version logged nothing as it made one, and its list has only a hash of the token. |
+| The same, while only some copies run 0.7 | A copy of 0.8 led throughout, and no one revoked it. | A copy of 0.7 took the lead, confirmed its revocation, and was lost before it had written any line. That version confirms without waiting for its list. A follower of 0.8 could list that an older copy leads, but until the last copy is upgraded any of them can go back to 0.7 with its own store, and that start writes nothing. |
 | A repeat with no age runs again | The key is new, and first comes after the restore. | It came after the backup too, and only the lost store knew. |
 | A past balance, with no directory | It is 11:00, so the restored ledger must take payments, and later answer for noon. | It has answered for noon, and every clock that is left has been set back to 11:00. |
 | `urls.revoked` goes back too | Nothing was revoked since the image. | Something was, and no other machine lists it. |
@@ -38,9 +39,9 @@ Four more need no second run:
 
 ## Those that were refuted
 
-| Claim | The cure that the reader found |
+| Claim | The cure that it found |
 |---|---|
-| Nothing can give again what a vat of 0.7 gave | That stands for a kernel of 0.7. A later kernel has the token and the object's bytes, and sees the object revoked. It could list those, for the upgraded vat to honour in the first restore after the pin, before which no recovery can have skipped the log. That would cure desks, readers and plain tellers; the bytes of a mandate or a party lack some of its terms. Not built: it is E21. |
+| Nothing can give again what a vat of 0.7 gave | That stands for a kernel of 0.7. A later kernel has the token and the object's bytes, and sees the object revoked. It could list those, for the upgraded vat to honour in the first restore after the pin, before which no recovery can have skipped the log. That would cure desks, readers and plain tellers. [What was built](sketches.md) also lists the row that has a mandate's or a party's other terms. |
 | A lost key cannot be told from a new one | Its client knows. A repeat now [carries the age](bugs/lost-key-looked-unused.md) of its first try. It stands for a bare key. |
 | A rolled-back disk cannot name where histories part | "Nothing is shared" is always safe while nothing is pruned, and a running hash in each cursor would prove an earlier one. |
 | A line's time is lost beside its escrow | A witness or the other ledger has the try, and lines could be dated by the decision that is sealed there. |

@@ -134,3 +134,13 @@ And the onlooker broke "a refusal is not recorded": a call that was called pendi
 
 **That last failure looks like the judge's.** While all three disks of a kernel were full, pipelined calls that it had sent were rejected as `OutboxFull`, "did not run". That effect was true, and no other claim broke.
 The judge allows only `QueueFull` there, while the [reference](../docs/reference/errors.md) allows either code for a full disk. By reading, a full disk declines a forwarded call with `OutboxFull` if its outbox, of 200 entries in a storm, is full too. The storm was not run again, and the judge is unchanged.
+
+## The rigs grew back
+
+By 0.8.0, cases had brought their own rigs again: four designs, in six files. The five grouped cases moved to `rig/net.py`, which the load uses, and four files went: 1,072 lines for 246.
+Each moved case still shows its bug, and its control is right. Their kernels now have that rig's 256 MiB.
+
+`rig/rig.py` remains, with three cases. [A patch](alternatives/last-rig.patch) moves those too, and they and their controls went as before. It was not applied, since the outside cases of 0.6.0 in
+three groups import that file from the checkout. Without it they exit with 1, which reads as a bug.
+
+The drill, the witness and the benchmarks are still three harnesses, and the Python library's tests have a `cluster.py` that `lab/cores` shares. `net.py` and `rig.py` have no type annotations.

@@ -1,6 +1,6 @@
 # The outside check of 0.6.0
 
-A reader who wrote none of the code recorded what clients sent and got back on real processes while kernels failed, and checked that against the [promises](../docs/promises.md).
+An independent check recorded what clients sent and got back on real processes while kernels failed, and checked that against the [promises](../docs/promises.md).
 The whole check ran four times, the last at 89217346, after the last change to the program. It ran on one crowded machine, so it says nothing of speed. Its scripts are not in the project.
 
 ## The last run
@@ -100,7 +100,7 @@ And a full link gives 429 only from 60 ms after its last reserve; a settlement w
 | TypeScript's admission; an unconfirmed kernel's refusal; the manual's test in place of the tutorial's | As strict or stricter |
 | `stuck.rs` keeps settlements 65 ms apart, and the refused one too | Its assertions are the same, but it now avoids the 60 ms above. |
 
-The redesigned tests of the escrow, the ledger and the SDK still have no second reader.
+The redesigned tests of the escrow, the ledger and the SDK still have no second reading.
 
 ## Not covered
 

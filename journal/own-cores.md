@@ -80,7 +80,7 @@ What is left to take: each bank writes a payment's row three times, and its swee
 Seed 1 (3,060 orders, before transfers went in lists) and seed 2 (6,820) both ended with nothing open, nothing in suspense, and each core's total equal to its ledger's balance and its position at the hub.
 No order expired in either, since every fault was shorter than the deadline of 20 s. Expiry under cuts, skewed clocks and restores is tested only in the test kit, at each step.
 
-## What a second person found
+## What an independent test found
 
 Two cores, written anew from the reference page, recorded every row and answer on real processes. They sent 8 KB details, deadlines from 10 ms, answers within 0.1 s of the deadline, racing repeats and returns,
 through restores of either bank, both and the hub, restores from before `use_core`, and moves from a live and a dead hub. No key had two ends or none, and each core's total was its balance. Two repeats got a wrong answer:

@@ -44,10 +44,10 @@ Cranks include the first burst of calls, which go alone.
 
 With real syncs, a lone payment took 51 and 44 ms with 0.7.0's modules, and 52 and 41 ms with rounds, side by side. It has the same syncs, and a few more cranks.
 
-## Built, and not in: spacing a bank's lots
+## A first trial of spacing a bank's lots
 
-With [this patch](alternatives/paced-lots.patch), a bank whose hub takes over 100 ms keeps its lots a quarter of the excess apart, up to 40 ms, and later orders join the one that waits. Its tests pass.
-With twelve banks it took the cranks for a payment from 7.2 and 8.4 to 5.9 and 5.2, in runs that were too starved to time. [On an idle machine](pay-measured.md) it took a full hub from 1,500 to 2,300 payments a second to 14,600 to 17,600. It was left out because a known loss was open, which comes before speed.
+A bank whose hub took over 100 ms kept its lots a quarter of the excess apart, up to 40 ms, and later orders joined the one that waited. [A later form](full-hubs.md) is in.
+With twelve banks it took the cranks for a payment from 7.2 and 8.4 to 5.9 and 5.2, in runs that were too starved to time. [On an idle machine](pay-measured.md) it took a full hub from 1,500 to 2,300 payments a second to 14,600 to 17,600.
 
 ## Wrong guesses
 

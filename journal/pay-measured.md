@@ -40,10 +40,10 @@ No invariant broke, and nothing was refused. Every run misses the p99 of 15 ms, 
 | 1 | 2,268; 1,451; 1,734 | 8.1; 8.7; 9.6 |
 | 2 | 3,397; 5,384; 3,401 | 8.8; 7.8; 8.8 |
 | 4 | 17,070; 30,164; 9,140 | 4.3; 3.3; 5.7 |
-| 1, with [spaced lots](alternatives/paced-lots.patch) | 14,636; 16,946; 17,603 | 1.7; 1.8; 1.8 |
+| 1, with [spaced lots](full-hubs.md) | 14,636; 16,946; 17,603 | 1.7; 1.8; 1.8 |
 
 **A full hub collapses.** By the cranks, its idle banks send lots of about one. The likely cycle is that a hub with a queue answers a few at a time, and each answer lets one more order in.
-The hub's rounds do not break it, since each list still costs a call and a message. So the ratios between the first three rows say nothing of scaling. Spacing a bank's lots carried 6.5 to 12 times as much, and is not in.
+The hub's rounds do not break it, since each list still costs a call and a message. So the ratios between the first three rows say nothing of scaling. Spacing a bank's lots carried 6.5 to 12 times as much, and was not yet in.
 
 ## A payroll of 100,000 rows
 
@@ -66,6 +66,21 @@ The generator was 110 ms late, so the waits are void.
 | Kernels with open calls | 4 |
 
 The books were read while payments still moved, which may explain most of those. It does not explain that the first hub's kernel had **five trapped calls**, with nothing in flight.
-A second run showed that the call which traps is [the hub's, as it closes a window](bugs/window-close-read-too-much.md), and not the escrow's. With that fixed, a third run had no trap, but still did not drain. Its audit was cut short, so the invariants remain unchecked.
+A second run showed that the call which traps is [the hub's, as it closes a window](bugs/window-close-read-too-much.md), and not the escrow's. With that fixed, a third run had no trap, but still did not drain. Its audit was cut short.
+
+### Was any invariant truly broken? None that a smaller collapse shows
+
+The drill read each ledger at its own moment, while its clients still repeated their payments. It now [stops them first](reading-books-at-rest.md).
+That run's history is gone, so the collapse was made again on the same kernels and vats, with two hubs, eight banks and six crowded cores.
+
+| Drill | Calls | Refused at least once | The checker reported |
+|---|---|---|---|
+| As it was | 318,150 | 94% | 1,151 half applied; 156,430 confirmed and missing; a total that changed by 5,634; 36 wrong answers |
+| Clients stopped | 121,211 | 52% | Only that 43,849 stopped calls had no outcome |
+| The same, on three loopback machines | 121,344 | 80% | Only that 14,730 had none |
+| Left to drain, which took 163 s | 121,691 | 84% | Nothing |
+
+**The wrong answers were right.** The checker works out what is left of a payment from the books. Those had been read before a return's first part was paid, so the second seemed to fit.
+In each of the 504 cases of `exceeds_payment` in these four runs, the client had been told that the first part was paid, and the two parts came to more than the payment.
 
 Loading a million accounts has no benchmark, and was not timed here.

@@ -15,7 +15,7 @@ For twelve members to pay each other, 0.5.0 needed 132 secret files, and for 600
 A file for 1,000 members, each with a ledger and an escrow, is now 0.3 MB, and `apply` takes 0.11 s of CPU at a stopped kernel. For 4,000 it is 1.2 MB and 0.58 s. Each is one run of a
 lightly optimised build. With governors a member's file lists only itself.
 
-Mandates were first stored under the member's name. A second reader saw that a later member of that name would get one, with its accounts to debit, so they are now stored under the ID.
+Mandates were first stored under the member's name. A second reading saw that a later member of that name would get one, with its accounts to debit, so they are now stored under the ID.
 `payee("south/ledger")` also got round `disconnect("south")`.
 
 That a first payment needs the directory is a known issue. A restored ledger learns which escrows to ask only from its log there, so a connection that the log lacked could lose that escrow's payments.

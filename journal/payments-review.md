@@ -1,6 +1,6 @@
 # A review of payments, deferred tries and parallel cranks
 
-Someone who wrote none of them read them, and tried to break their promises on real processes. Clients recorded every answer while kernels were killed, paused and
+An independent review read them, and tried to break their promises on real processes. Clients recorded every answer while kernels were killed, paused and
 restored. The record was then checked against the ledgers' statements, or against a model.
 
 ## What broke

@@ -19,7 +19,9 @@ The rows go by alias to three banks whose accounts have the same numbers, which 
 | The same, 24 at once | 10,100 | 210 | 120 |
 
 The first three rows of figures were sent by an operator's name for the bank. The steps that share a row were not timed apart.
-The product has the bank's pages, but still sends 12 lists of 64, each of which waits for a reading. The rest is [a patch](alternatives/longer-payroll-lists.patch), held back while a known loss was open.
+**The step with no reading was unsafe.** A row that comes by plain `pay` has its claim only once its line is read, so a list that followed at once paid its payee again:
+`a_list_does_not_pay_whom_a_row_by_pay_has_only_just_paid`. A list now asks for its reading first, and waits for it only after the hub has answered.
+Side by side at a load of 90, the payer's kernel took 123 µs a row so, and 126 with no reading. Nine lists at once took 20.5 s, and fifteen 19.8.
 
 **A wrong guess.** The second design stored for each row just what `pay_row` stores, so that all its rules held unchanged. That is about 40 operations on maps for a row, and the shared messages gained the payer's kernel nothing.
 A lot has one entry for a row, and *spilling* gives a row the old form at the moment that anything else needs it. So the rules still live in one place, and a list does only the usual.
@@ -33,7 +35,7 @@ A lot has one entry for a row, and *spilling* gives a row the old form at the mo
 | The claims | Still one entry for a row, in 0.7's map | A packed one. A call of 0.7 that is open in an upgrade would not see it. |
 
 **Missed.** Instant payments beside the payroll had 5 to 13 times their calm p99 at these rates, against 10 with 0.7.0 at a tenth of the rate. The aim is 2. The payroll fills the payer's thread, and nothing gives it a lower priority there.
-More lists at once made that worse and were no faster, so the patch has 9. That number is itself untimed.
+More lists at once made that worse and were no faster, so the command has 9.
 A payroll that a second account sends still goes row by row.
 
 ## Queues
@@ -59,4 +61,4 @@ Runs are not pipelined: that would put one payee's offers in several messages. E
 A paid row is kept so that another spelling of its payee is not paid, and that has another ID. So it can go only when no ID of its payroll can be paid. That is so for a dated name, once the ledger has forgotten IDs of its date.
 The same holds for a dated ID that was cancelled, if the ledger had the refund: otherwise the note is its only record. Their notes leave the directory too.
 
-Undated names stay, as their IDs do at the ledger. So do requests, whose IDs begin with `request~` and so have no date.
+Undated names stay, as their IDs do at the ledger. [Requests](pruning-the-log.md#requests) need a floor at the bank.

@@ -48,7 +48,7 @@ whose refusal a restore had lost, could have released other legs. The tries of a
 
 **What 0.7 gave out.** No vat has an index of its gifts, but the kernel has one of its pins. So when a vat first can revive, the kernel reads its URLs once and calls `draw_deed` with each pinned object, and it does so at any later pin of an object with no deed.
 The deed keeps the fingerprint as its ID, by which a backup's twin is revoked. It has a random second one, since 0.7 may use a fingerprint again and then logs that it is not revoked.
-Sending the object's stored bytes as its deed would have needed no call, but has no era. If the disk is lost before that upgrade, [the URL dies](no-cure.md).
+Sending the object's stored bytes as its deed would have needed no call, but has no era. Until that upgrade, the kernel lists [a sketch](sketches.md).
 
 **Three that still died,** in runs with the real 0.7 program:
 
@@ -65,5 +65,11 @@ A boot that ended before a pin cannot have revoked it. Giving each deed its earl
 shared doubt, and a deed carries that if no copy could run 0.7 any more at its pin.
 
 The first version took every boot of 0.7 to be earlier than such a pin. But an operator can go back to 0.7 with its backup, and withdraw there the URL that a teller was made with.
-If that line was lost, as on a full disk, the next restore gave the teller again. So only a boot that is listed before every deed counts as early. After a return to 0.7, no backup of 0.7 gives a URL again.
-The order is that of the restoring copy's file, which misleads if that copy had missed every deed until 0.7 ran again.
+If that line was lost, as on a full disk, the next restore gave the teller again.
+
+The second counted a boot as early only if it was listed before every deed. That order is of one copy's file, which misleads if that copy had missed the deeds. It did not look at the boots in the backup's own history,
+so a backup from after the next upgrade gave the teller again. And after one return to 0.7, no backup of 0.7 gave any URL again.
+
+Now a deed's line names its boot, and each boot's line names the one before. A boot that knows of boots of 0.7 that its forerunners did not, as the first after an upgrade does, lists those once.
+A deed is offered only if its boot knew of every boot of 0.7 that is known now. So a return to 0.7 ends what was pinned before it, and nothing later.
+If that release runs, revokes and is lost without writing one line, not even of its boot, no machine can know of it. That is N16.

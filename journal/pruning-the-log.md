@@ -34,6 +34,27 @@ Notes need no such refusal: an old backup that still has an order as queued find
 
 The user's test now finds 28 bytes and 0. `vatkeep-lab bench pay --upkeep` on five kernels exported 99.9% and pruned 99.2% of its rows as they came.
 
+## Requests
+
+The test kit's count of rows, over six rounds of four dated requests each (paid, declined, expired, and to no one), with every `prune` running:
+
+| Rows gained | Payer's bank | Payee's bank | Hub | Directory |
+|---|---|---|---|---|
+| Before | 300 | 300 | 72 | 72 |
+| Now | 0 | 0 | At most its windows' 42 | At most the windows' 6 |
+
+The same count finds nothing left of dated payrolls or of payments with details, at any party. Its witnesses are the other ledgers and the directory.
+
+| Option | Why not, or why |
+|---|---|
+| The ledger reads a date in `request~BANK~UUID` | A request that was open in the upgrade would become `too_old`, since no bank of 0.7 has told the ledger to await it |
+| A new form of ID that begins with the date | Programs build `request~BANK~ID` themselves, and a request would have two IDs across an upgrade |
+| The date is the request's expiry | A repeat may give a later one |
+| **Each bank keeps a floor of its own, in its log** | Chosen. The bank is what stops a second account from paying a request, so it needs one anyway. It then tells its ledger to drop the key. |
+
+A request lapses once it is pruned, and the ledger has forgotten IDs as late as its expiry and its last note. All its notes go together, or a restore could find it open and miss its end.
+The escrow forgets such an ID as it does a dated one, since the payer's ledger judges it.
+
 ## Modules
 
 A count of uses for each module would cost every suspended call a write. A search after each upgrade, termination and start costs nothing otherwise. It leaves a module whose last open call ends later until the next of those.
@@ -42,7 +63,8 @@ A shared cache is left to its limit of 90 days, since another kernel may run the
 
 ## What still grows
 
-- Requests, returns and payrolls' rows, whose IDs at the ledger have no date; cancelled IDs; and queued payments' notes from before 0.8.
+- Each part of a return, whose ID has no date: a key at its payer's ledger and one at the escrow, and a note for each refunded part that another follows.
+- Requests, payrolls and cancelled IDs that are undated, and any notes from before 0.8.
 - Seven rows at a hub and a page at the directory for each closed window, and each shift of a position.
 - A witness's fact of each deal within one kernel, without its terms.
 - 40 bytes or so for each deleted module.

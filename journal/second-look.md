@@ -1,6 +1,6 @@
 # A second look at the SDK, `apply`, the roster and the clients
 
-Someone who wrote none of these fixes tried to break them, on real processes and with a vat of their own in WebAssembly.
+An independent review tried to break these fixes, on real processes and with a vat of its own in WebAssembly.
 The same vat, built with SDK 0.5, was the control for the traps.
 
 ## Fixed

@@ -303,3 +303,17 @@ machines of 8 cores, or 99 machine-minutes.
 | Seeds that settled in 30 to 45 s, and in over 45 | 30; 1 | 36; 0 |
 
 With three copies one call was in doubt, which the oracle allowed; it was not looked at.
+
+## Batches in random seeds
+
+No random seed formed a batch: the random vats offer none, and only six scenarios used the till that does. So the seeds' count said nothing of the path that most calls now take.
+From seed 5,000,000,000, two tills take bursts of keyed calls and their repeats under all the other faults. A seed joins about 130 calls with one copy, and 210 with three.
+Teaching the random vats to take batches would have put items under the whole oracle, but that was not built. So items are not passed on, pipelined on or sent to another kernel.
+
+| Planted bug | The simulator | The drill, on `power-cuts.toml` |
+|---|---|---|
+| Two items get each other's outcomes | The first seed | One pair in 15,078 operations; 1,108 pairs at 6,000 swaps a second |
+| A repeat of an open item runs again | The first seed | 2,035 outcomes changed. A run by name passed. |
+| The filter of absent keys lacks the newest run | The second seed, by an assertion of the kernel | **Missed,** also in 118,000 swaps. Those stores are probably too young to get a filter. |
+
+The simulator also caught the eleven older bugs, each by seed 153. No bug was planted in a vat's own batches, such as the ledger's.

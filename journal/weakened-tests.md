@@ -1,6 +1,6 @@
 # The tests that had been loosened
 
-Each was read again by someone who had written none of them. [An earlier pass](bugs/tests-excused-too-much.md) made most of them strict.
+Each had an independent second reading. [An earlier pass](bugs/tests-excused-too-much.md) made most of them strict.
 
 ## Made stricter in this reading
 
@@ -62,12 +62,12 @@ Independent readings found these, and they have not been tightened.
 | The witness | A settlement that is half applied across three ledgers after a joint wipe; a replacement ledger that is changed while closed | |
 | The command's `upgrade.rs` and `stuck.rs` | Any number of waiting calls, where it counted 10,000; no call that finishes on old code | Use a vat that still suspends a call for each |
 | `verdicts.rs` and `network_file.rs` | A follower's own all-clear; the action that an `apply` with no change records | |
-| A read stores nothing | The first 100 reads of each method at a root with no `routine!`, which are recorded. It has had no second reader. | Record only calls that change something |
+| A read stores nothing | The first 100 reads of each method at a root with no `routine!`, which are recorded. It has had no second reading. | Record only calls that change something |
 | The flipped bit | Up to 400 seeds, where 100 had to give ten detections | |
 | `record/load` | What an escrow's first deal leaks; a stale look-up of a settlement that is refused as `no_account` or `over_limit` | Allow only the ledger's watch |
 | The drill's `recovery_s` | Where no touched operation can end, it is the time to a wiped kernel's first commit. It was a failure. | |
 | A scan of one family | It also sorts a family that shares its bin | More bins in a shard |
 | A swap's cost | 275,000 of fuel for a lone one | Read a try's row in place |
 
-No second reader has checked these: the tests of the escrow, the ledger and the SDK that the redesigns replaced, and the drill's allowance for
+No second reading has checked these: the tests of the escrow, the ledger and the SDK that the redesigns replaced, and the drill's allowance for
 a ledger's watch on an escrow that has made a deal.

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>vatkeep</groupId>
   <artifactId>vatkeep</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <description>The Java client for Vatkeep kernels</description>
   <licenses>
     <license><name>Apache-2.0</name></license>

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: vatkeep
 description: One Vatkeep kernel, as three copies
-version: 0.7.0
-appVersion: 0.7.0
+version: 0.8.0
+appVersion: 0.8.0

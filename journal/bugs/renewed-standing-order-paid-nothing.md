@@ -5,5 +5,5 @@
 - **Cause:** The sample made IDs from the name, and the escrow answered each repeat with its first outcome.
 - **Fix:** Both samples keep their names, and refuse one that is used.
 - **Cost:** None.
-- **Test:** The sample's own test, which the test of the manual runs, in docs/manual/4-vats.md. It failed without the
+- **Test:** The sample's own test, which the test of the manual runs, in docs/manual/c-vats.md. It failed without the
   fix.

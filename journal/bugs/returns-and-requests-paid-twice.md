@@ -1,6 +1,6 @@
 # Returns and requests could be paid twice
 
-Found by a second reader, on real kernels, before the bank vat was released. The first four have a test in `vats/payments`, which failed before its fix.
+Found by a second reading, on real kernels, before the bank vat was released. The first four have a test in `vats/payments`, which failed before its fix.
 
 | What happened | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The Rust client mistook whose map it was writing
 
-- **Found by:** a tester, by reading the fix of clients/43, which caused it.
+- **Found by:** a reading of the fix of clients/43, which caused it.
 - **How it showed:** A hand-written map from `String` to `Value` lost a `$` from the key `$$bytes`. A flattened `Bytes` reached the vat as a map, and a flattened `Ref` was refused.
 - **Cause:** `serde_json`'s maps were told by the types of their entries, which others may share. Serde writes a flattened struct as a map's entries, so the special form's own key was escaped.
 - **Fix:** `serde_json`'s maps are told by the place in its code that begins them, which is learned by writing an empty one. `Ref` and `Bytes` are told by a private type.

@@ -4,4 +4,4 @@
 - **Cause:** The samples passed on every error of `settle`.
 - **Fix:** Both repeat the same ID after backpressure, or an error whose `repeat` is true.
 - **Cost:** None.
-- **Test:** The Rust sample's own test in docs/manual/4-vats.md, seen to fail without the fix. The TypeScript sample's repeat was run once against a mock, and has no test.
+- **Test:** The Rust sample's own test in docs/manual/c-vats.md, seen to fail without the fix. The TypeScript sample's repeat was run once against a mock, and has no test.

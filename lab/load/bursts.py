@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from clients import Client
 from net import Copy, Kernel, each, now, sleep, wall
 from record import PATIENCE_S, STOP, note
+from upgrade import is_upgraded
 
 UPGRADE = b"GET /v1/stream HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: vatkeep-stream/1\r\n\r\n"
 
@@ -82,3 +83,30 @@ class Burster(Client):
         legs = [[name, account, times * by] for name, account, by in terms["legs"]]
         body = terms | {"legs": [{"ledger": hub.tellers[n], "account": a, "amount": by} for n, a, by in legs]}
         return {"vat": vat, "method": "settle", "args": [body], "key": uuid.uuid4().hex, "legs": legs}
+
+
+class PayBurster(Client):
+    """Payments by name that share a lot at their bank, and a round at their hub."""
+
+    def run(self) -> None:
+        sent, dice = {it: [] for it in self.net.banks}, self.dice
+        while not STOP.wait(dice.uniform(0, 1)):
+            bank = dice.choice(self.net.banks)
+            calls = [self.call_of(bank, sent[bank]) for _ in range(dice.choice([3, 10, 40, 150]))]
+            ask_together(bank, [{"vat": "bank", "key": uuid.uuid4().hex} | it for it in calls])
+
+    def call_of(self, bank: Kernel, sent: list[dict]) -> dict:
+        """One in four is about an earlier order, which may be of this burst."""
+        dice = self.dice
+        if sent and dice.random() < 0.25:
+            order = dice.choice(sent[-dice.choice([3, 100, 2000]) :])
+            if (method := dice.choice(["pay"] * 4 + ["cancel", "payment"])) != "pay":
+                return {"method": method, "args": [order["account"], order["id"]]}
+            other = {"reference": "another"} if is_upgraded() else {}
+            change = dice.choice([{}, {}, other, {"amount": order["amount"] + 1}])
+            return {"method": "pay", "args": [order | change]}
+        order = self.order(amount=dice.randint(1, 200))[1] | {"reference": f"for {len(sent)}"}
+        soon = {"deadline": wall() + dice.choice([20, 3000])} if is_upgraded() else {}
+        sent.append(order := order | dice.choice([{}, {}, {}, {"may_wait": True}, soon]))
+        self.net.sent.append((bank, "bank", "pay", order, None))
+        return {"method": "pay", "args": [order]}

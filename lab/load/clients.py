@@ -50,6 +50,7 @@ class Client:
                     self.teller,
                     self.rehub,
                 ]
+                + [self.rehub] * 2 * ARGS.linked
             )()
 
     def side(self) -> tuple[Kernel, int]:
@@ -330,8 +331,11 @@ class Client:
         self.linger()
 
     def rehub(self) -> None:
-        """All banks move to one hub."""
-        if self.dice.random() < 0.3 and self.net.moving.acquire(blocking=False):
+        """All banks move to one hub, unless the hubs are linked."""
+        if ARGS.linked:
+            hubs = [it.addresses["hub"] for it in self.net.hubs]
+            insist(self.dice.choice(self.net.banks), "bank", "join_scheme", self.dice.choice(hubs), hubs)
+        elif self.dice.random() < 0.3 and self.net.moving.acquire(blocking=False):
             hub = self.dice.choice(self.net.hubs)
             each(lambda bank: insist(bank, "bank", "join", hub.addresses["hub"]), self.net.banks)
             self.net.moving.release()

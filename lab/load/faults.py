@@ -2,6 +2,8 @@
 
 import contextlib
 import itertools
+import json
+import os
 import pathlib
 import random
 import shutil
@@ -14,6 +16,7 @@ from typing import Any
 
 from net import PROGRAM, Copy, Kernel, Scheme, Wire, each, now, sh, sleep, until, wall
 from record import ARGS, EVENTS, FAMILIES, STOP, ask, note
+from upgrade import upgrade
 
 KINDS = {
     "plain": [
@@ -35,10 +38,14 @@ KINDS = {
     "members": ["suspend", "rotate"],
     "moves": [
         "same_backup",
-        *(["move"] if ARGS.copies == 1 else ["hand_over", "replace_copy", "replace_copy"]),
+        # A pair cannot swap one number for another.
+        *{1: ["move"], 2: ["hand_over"]}.get(ARGS.copies, ["hand_over", "replace_copy", "replace_copy"]),
     ],
+    "creeping": ["creep"] * 3,
+    "calls": ["cancel_calls"] * 3,
     "restores": ["restore"] * 3,
     "joint": ["joint"] * 3,
+    "upgrade": [],
     "none": [],
 }
 CHOSEN = [kind for family in FAMILIES for kind in KINDS[family]]
@@ -176,6 +183,15 @@ class Nemesis:
         for it in copies:
             it.trouble.unlink()
 
+    def creep(self, kernel: Kernel) -> None:
+        """Syncs slow down by degrees, so waits grow as they do behind a queue."""
+        for ms in range(10, 300, 10):
+            for it in kernel.copies:
+                it.trouble.write_text(f"slow {ms}")
+            sleep(0.3)
+        for it in kernel.copies:
+            it.trouble.unlink()
+
     def failing(self, kernel: Kernel) -> None:
         self.slow(kernel, "failing 0")
 
@@ -212,6 +228,16 @@ class Nemesis:
         copy = self.dice.choice(kernel.copies)
         self.event["said"] = copy.cli("key", "rotate", "--yes", check=False)
         copy.cli("key", "saved", copy.cli("governor", "show", copy.dir / "key.pem").strip(), check=False)
+
+    def cancel_calls(self, kernel: Kernel) -> None:
+        """An operator cancels some suspended calls, which a cut has kept open."""
+        with Wire.cut(kernel.copies, self.others(kernel.copies)):
+            self.linger(0.1, 1)
+            rows = json.loads(kernel.cli("vat", "calls", "--json"))["rows"]
+            calls = [(it["id"], it["vat"], it["label"]) for it in rows]
+            self.event["calls"] = self.dice.sample(calls, min(len(calls), 8))
+            for id, _, _ in self.event["calls"]:
+                kernel.cli("vat", "cancel", id, "--yes", check=False)
 
     def hand_over(self, kernel: Kernel) -> None:
         kernel.cli("copies", "hand-over", check=False)
@@ -327,6 +353,7 @@ def kernel_settings() -> dict:
         "disk_mb": 300 * ("disks" in FAMILIES),
         "top": f"vat_cores = {ARGS.cores}" * bool(ARGS.cores),
         "limits": limits,
+        "program": os.environ["VATKEEP_EARLIER"] if "upgrade" in FAMILIES else PROGRAM,
     }
 
 
@@ -365,6 +392,8 @@ def storm(net: Scheme, jobs: list[Callable[[], None]]) -> None:
     threads = [threading.Thread(target=it, daemon=True) for it in jobs]
     for it in threads:
         it.start()
+    if "upgrade" in FAMILIES:
+        upgrade(net)
     STOP.wait(ARGS.seconds)
     until(lambda: STOP.is_set() or not UNTRIED, 600)
     STOP.set()

@@ -1,4 +1,4 @@
-"""Forges a true record in many ways, and exits with 1 unless each breaks the claim that it aims at."""
+"""Forges true records in many ways, and exits with 1 unless each breaks the claim that it aims at."""
 
 import json
 import pathlib
@@ -25,7 +25,18 @@ class Record:
     def lines(self, bank: str = "north") -> list[dict]:
         return self.state["banks"][bank]["lines"]
 
-    def pay(self, id: str, **fields: Any) -> None:
+    def row(self, direction: str, event: str, **fields: Any) -> dict:
+        """Of a core's feed, for a payment with details."""
+        pages = (result(it) for it in self.events if (it.get("vat"), it.get("method")) == ("core", "follow"))
+        rows = (row for page in pages if page for row in page["rows"] if "deadline" in row)
+        wanted = {"direction": direction, "event": event, **fields}
+        return next(it for it in rows if wanted.items() <= it.items())
+
+    def sent(self, command: str) -> dict:
+        """The longest file."""
+        return max((it for it in self.events if it["e"] == command), key=lambda it: len(it["rows"]))
+
+    def pay(self, id: str | None, **fields: Any) -> None:
         self.lines().append(self.lines()[-1] | {"id": id} | fields)
 
     def window(self) -> dict:
@@ -76,10 +87,17 @@ class Record:
         read = {"vat": "ledger", "method": "controls", "args": [1], "key": "forged"}
         self.events.append(self.op("balance") | read | {"body": {"result": controls}})
 
-    def forget_a_key_in_silence(self) -> None:
+    def count_twice(self) -> None:
+        """A call that the restore may have taken is no excuse for a step that no one was told of."""
+        self.restore()
+        self.events.append(self.op("bump", at_north) | {"key": "forged"})
+        self.state["bumps"]["north"] += 1
+
+    def forget_a_key(self, language: str | None = None, **body: Any) -> None:
         self.restore()
         end = self.state["t0"]
-        repeat = {"t0": end + 1, "t1": end + 2, "body": {"result": None}}
+        repeat = {"t0": end + 1, "t1": end + 2, "body": {"result": None} | body}
+        repeat |= {"language": language} if language else {}
         self.events.append(self.op("pay", at_north) | repeat)
 
 
@@ -160,7 +178,17 @@ FORGERIES = [
         "a key has one",
         restored(lambda r: r.events.append(r.op("pay", at_north) | {"body": {"result": None}})),
     ),
-    ("an answer to a forgotten key", Record.forget_a_key_in_silence),
+    ("a call runs once", Record.count_twice),
+    ("an answer to a forgotten key", Record.forget_a_key),
+    ("an answer to a forgotten key", lambda r: r.forget_a_key("rust")),
+    ("an answer to a forgotten key", lambda r: r.forget_a_key(restored={"from": 1, "at": 2})),
+    ("a key has one", lambda r: r.events.append((it := r.op("pay")) | {"body": it["body"] | {"more": 1}})),
+    (
+        "only a restored kernel",
+        lambda r: r.events.append(
+            (it := r.op("pay")) | {"t1": it["t1"] + 1, "body": it["body"] | {"restored": {}}}
+        ),
+    ),
     ("`paid_today`", restored(lambda r: r.show_controls(paid_today=10**9))),
     ("only a restore makes a payment", lambda r: r.show_controls(paid_today=1, doubtful=1)),
     ("a bank's statement", lambda r: r.state["banks"]["north"]["statements"]["1"].pop()),
@@ -190,22 +218,82 @@ FORGERIES = [
 ]
 
 
-def main() -> None:
-    events = read(sys.argv[1] if sys.argv[1:] else pathlib.Path(__file__).with_name("true-record.gz"))
+def by_core(outcome: str) -> Callable[[dict], bool]:
+    return lambda it: it["vat"] == "core" and (result(it) or {}).get("outcome") == outcome
+
+
+def pay_a_row_twice(record: Record) -> None:
+    name = record.sent("payroll")["name"]
+    lines = (it for bank in record.state["banks"] for it in record.lines(bank))
+    line = next(it for it in lines if (it["id"] or "").startswith(f"{name}/") and it["amount"] > 0)
+    record.lines(line["payee"]["ledger"]).append(line | {"id": f"{name}/{'f' * 16}"})
+
+
+def give_another_reason(record: Record) -> None:
+    op = record.ended("pay", "refunded", code="AC04")
+    record.events.append(op | {"key": "forged", "body": {"result": result(op) | {"code": "expired"}}})
+
+
+def accept_late(record: Record) -> None:
+    for op in (it for it in record.events if it.get("method") == "accept"):
+        op["wall"] += 10**6
+
+
+SHORT_OF_FUNDS = {"error": {"effect": "in_doubt", "data": {"code": "insufficient_funds", "repeat": True}}}
+SCHEME_FORGERIES = [
+    ("an offer has one end", lambda r: r.row("in", "committed").update(event="offered")),
+    ("a feed's commits", lambda r: r.row("out", "committed").update(amount=10**6)),
+    ("details arrive", lambda r: r.row("in", "offered")["details"].update(end_to_end_id="forged")),
+    ("what a payer's core releases", lambda r: r.row("out", "committed").update(event="released")),
+    ("a core gets only", lambda r: r.row("in", "released", code="AC04").update(event="committed")),
+    (
+        "committed is said only of the details",
+        lambda r: r.op("pay", by_core("committed"))["args"][0]["details"].clear(),
+    ),
+    (
+        "committed is said only of the reference",
+        lambda r: result(r.ended("pay", "committed", reference="for 1")).update(reference="forged"),
+    ),
+    (
+        "a refund has its true reason",
+        lambda r: result(r.op("pay", by_core("refunded"))).update(code="no_core"),
+    ),
+    ("a refund keeps its reason", give_another_reason),
+    (
+        "`answer` gives",
+        lambda r: (it := r.op("answer"))["body"].update(result=["released"] * len(result(it))),
+    ),
+    ("a request is paid only", accept_late),
+    (
+        "what was short of funds",
+        lambda r: r.ended("pay", "committed", reference="for 1").update(body=SHORT_OF_FUNDS),
+    ),
+    ("a payroll pays no account twice", pay_a_row_twice),
+    ("a row that is called paid", lambda r: r.sent("payroll")["payees"].__setitem__(0, ["north", 1])),
+    ("a row is called newly paid", lambda r: r.sent("payroll")["report"].update(paid_now=10**6)),
+    ("a row that is called loaded", lambda r: r.sent("load")["rows"][0].update(balance="9.00")),
+    ("a file opens an account once", lambda r: r.pay(None, account=3000, amount=5)),
+    ("a payment is in one window", lambda r: r.window()["payments"]["north"].pop()),
+    ("all windows add up", lambda r: r.window()["positions"][0].update(net=10**9)),
+]
+
+
+def missed_in(name: str, forgeries: list) -> list[str]:
+    events = read(pathlib.Path(__file__).with_name(name))
     if broken := Judge(events).broken:
-        sys.exit(f"the true record breaks {list(broken)}")
+        sys.exit(f"{name} breaks {list(broken)}")
     text, missed = json.dumps(events), []
     (record := Record(text)).restore()
     if broken := Judge(record.events).broken:
-        sys.exit(f"the true record breaks {list(broken)} after a restore that loses nothing")
-    for claim, forge in FORGERIES:
+        sys.exit(f"{name} breaks {list(broken)} after a restore that loses nothing")
+    for claim, forge in forgeries:
         forge(record := Record(text))
         if not any(name.startswith(claim) for name in Judge(record.events).broken):
             missed.append(claim)
-    print(f"{len(FORGERIES) - len(missed)} of {len(FORGERIES)} forgeries caught")
-    if missed:
-        sys.exit(f"missed: {missed}")
+    print(f"{name}: {len(forgeries) - len(missed)} of {len(forgeries)} forgeries caught")
+    return missed
 
 
 if __name__ == "__main__":
-    main()
+    if missed := missed_in("true-record.gz", FORGERIES) + missed_in("true-scheme.gz", SCHEME_FORGERIES):
+        sys.exit(f"missed: {missed}")

@@ -15,6 +15,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+import claims
+
 
 def read(path: str | pathlib.Path) -> list[dict]:
     with gzip.open(path, "rt") as file:
@@ -37,6 +39,11 @@ def amount_of(op: dict) -> int:
     """The most that it can move. A payment may be returned, through another escrow."""
     terms = op["args"][0] if op["args"] and isinstance(op["args"][0], dict) else {}
     return 2 * terms.get("amount", 0) + sum(abs(it[2]) for it in op.get("legs", []) + terms.get("items", []))
+
+
+def terms_of(op: dict) -> str:
+    """Those that a repeat may have changed."""
+    return json.dumps(op.get("legs") or [op["args"][0].get(it) for it in ("amount", "reference", "details")])
 
 
 def span_of(line: dict) -> list[int]:
@@ -85,6 +92,9 @@ class Judge:
             [it for it in events if it["e"] == kind] for kind in ("op", "fault", "loss", "state")
         )
         self.by_method, self.head = defaultdict(list), next(it for it in events if it["e"] == "head")
+        self.loads, self.payrolls = [it for it in events if it["e"] == "load"], defaultdict(list)
+        for it in (it for it in events if it["e"] == "payroll"):
+            self.payrolls[it["name"]].append(it)
         self.amounts = [(op["t0"], amount_of(op)) for op in self.ops]
         for op in self.ops:
             if op.get("body"):
@@ -119,6 +129,15 @@ class Judge:
                 self.rest,
             ):
                 part()
+            for part in (
+                claims.terms,
+                claims.offers,
+                claims.reasons,
+                claims.cores,
+                claims.payrolls,
+                claims.loads,
+            ):
+                part(self)
 
     def claim(self, name: str, holds: Any, *evidence: Any, limit: Any = None) -> Any:
         self.tested[name] += 1
@@ -188,16 +207,12 @@ class Judge:
                 self.claim(
                     "an error has its fields", {"code", "effect", "message", "retry"} <= set(error(op)), op
                 )
+            if data(op).get("repeat"):
+                self.claim(
+                    "an error that asks for a repeat is in doubt", error(op)["effect"] == "in_doubt", op
+                )
             if op.get("body") and (earlier := first.setdefault(op["key"], op)) is not op:
-                is_same = (result(earlier), error(earlier)) == (result(op), error(op))
-                # A kernel that has gone back in time speaks only for the history that it has.
-                if self.forgotten(earlier, by=op["t1"]) or self.forgotten(op, by=earlier["t1"]):
-                    first[op["key"]] = later = max(earlier, op, key=lambda it: it["t1"])
-                    # The client libraries do not pass that field on.
-                    is_named = is_same or "restored" in later["body"] or "language" in later
-                    self.claim("an answer to a forgotten key names the restore", is_named, earlier, op)
-                else:
-                    self.claim("a key has one outcome", is_same, earlier, op)
+                first[op["key"]] = self.repeat(earlier, op)
             if (
                 error(op)
                 and op["method"]
@@ -207,6 +222,28 @@ class Judge:
                 self.claim(
                     "an error says whether to repeat", "repeat" in data(op) or "outcome" in data(op), op
                 )
+
+    def repeat(self, earlier: dict, op: dict) -> dict:
+        """Judges two answers under one key, and returns the one with which any later must agree."""
+        older, later = sorted((earlier, op), key=lambda it: it["t1"])
+        if "restored" in later["body"]:
+            own = (it for it in self.faults if it["kernels"] == [op["kernel"]] and it["t0"] <= later["t1"])
+            has_cause = self.lost(op["kernel"], 0, later["t1"]) or any(
+                it["kind"] == "same_backup" for it in own
+            )
+            self.claim("only a restored kernel names a restore", has_cause, later)
+        is_same = earlier["body"] | {"restored": None} == op["body"] | {"restored": None}
+        if is_same or not self.forgotten(older, by=later["t1"]):
+            self.claim("a key has one outcome", is_same, earlier, op)
+            return earlier
+        # A client must be able to tell from the answer alone that its first try may have had another.
+        span = later["body"].get("restored")
+        began, ended = self.wall_ms(older["t0"]), self.wall_ms(older["t1"])
+        is_within = span and span["from"] <= ended + 5 and began <= span["at"] + 5
+        is_named = is_within or (span and self.skewed(later["t1"], op["kernel"]))
+        limit = "language" in later and "the client libraries do not pass that on"
+        self.claim("an answer to a forgotten key names the restore", is_named, earlier, op, limit=limit)
+        return later
 
     def may_lack_room(self, t0: float, t1: float) -> bool:
         """With the usual limits, this load fills no queue until a fault does."""
@@ -226,6 +263,9 @@ class Judge:
             is_exact = (
                 len(set(kept)) == len(kept) and all(1 <= it <= count for it in kept) and count <= len(ran)
             )
+            # Each step of the count was told to some call, but for those that were left in doubt.
+            told = [result(op) for op in ran]
+            is_exact &= len(set(range(1, count + 1)) - set(told)) <= told.count(None)
             self.claim(
                 "a call runs once, unless it is told that it did not", is_exact, name, count, sorted(kept)
             )
@@ -284,7 +324,9 @@ class Judge:
             )
             self.claim(
                 "money moves only when asked",
-                id.startswith("return~") or re.sub(r"^request~\w+~|/\d+$", "", id) in asked,
+                id.startswith("return~")
+                or id.rpartition("/")[0] in self.payrolls
+                or re.sub(r"^request~\w+~|/\d+$", "", id) in asked,
                 lines,
             )
 
@@ -324,7 +366,7 @@ class Judge:
                 is_its = (op["kernel"], op["vat"]) == (name, "feed") and result(op)
                 for shown in result(op)["rows"] if is_its else []:
                     line = last.get((shown["id"], shown.get("leg"), shown["account"]))
-                    if line and "between" not in shown:
+                    if line and "between" not in shown and not self.may_be_opened_anew(name, shown):
                         since, until = span_of(line)
                         self.claim(
                             "a line keeps its time, or has it within its span",
@@ -334,12 +376,21 @@ class Judge:
                             limit=self.joint(op) or (is_skewed and "restored after its clock was wrong"),
                         )
 
+    def may_be_opened_anew(self, bank: str, line: dict) -> bool:
+        """An opening that was never answered can be lost, and made again by a repeat."""
+        own = (it for it in self.loads if it["kernel"] == bank and not line["id"])
+        return any(
+            it["rows"][0]["account"] <= line["account"] <= it["rows"][-1]["account"]
+            and any(loss["t0"] <= it["t1"] for loss in self.lost(bank, it["t0"], it["t1"]))
+            for it in own
+        )
+
     def items(self) -> None:
         """The load's files have the default timeout."""
         for name, hub in self.state["hubs"].items():
             for it in hub["outcomes"]:
                 file = re.fullmatch(r"([^~]+)/\d+", it["id"])
-                if file and it.get("code") == "timed_out":
+                if file and file[1] not in self.payrolls and it.get("code") == "timed_out":
                     by_steady_clock = 1000 * (self.state["t0"] - self.first_asked[file[1]])
                     waited_ms = by_steady_clock if self.skewed(math.inf, name) else it["at"] - it["submitted"]
                     self.claim("no item of a file times out early", waited_ms + 5 >= 60_000, name, it)
@@ -455,7 +506,7 @@ class Judge:
                         data(op).get("code") not in ("no_alias", "no_bank"),
                         op,
                     )
-            if len({json.dumps(op.get("legs") or op["args"][0]["amount"]) for op in ops}) == 1:
+            if len({terms_of(op) for op in ops}) == 1:
                 for op in (op for op in ops if op.get("body")):
                     is_denied = data(op).get("code") in (
                         "id_used",
@@ -682,9 +733,15 @@ class Judge:
     def windows(self) -> None:
         places, has_joint = defaultdict(list), self.joint({"t0": 0, "t1": math.inf})
         for name, hub in self.state["hubs"].items():
-            was_lost = self.lost(name, 0, math.inf)
+            # Each of the hubs that are linked answers for them all.
+            scheme = self.state["hubs"] if self.head.get("linked") else {name: hub}
+            escrows, places = (
+                {it["name"] for it in scheme.values()},
+                defaultdict(list) if len(scheme) > 1 else places,
+            )
+            was_lost = any(self.lost(it, 0, math.inf) for it in scheme)
             limit = was_lost and (
-                has_joint or (self.skewed(math.inf, name) and "restored after its clock was wrong")
+                has_joint or (self.skewed(math.inf, *scheme) and "restored after its clock was wrong")
             )
             if not self.claim(
                 "a hub answers once its escrow has recovered",
@@ -718,12 +775,12 @@ class Judge:
                     for it in window["positions"]
                     if it["ledger"] == ledger
                 )
-                moved = sum(it["amount"] for it in bank["lines"] if it.get("escrow") == hub["name"])
+                moved = sum(it["amount"] for it in bank["lines"] if it.get("escrow") in escrows)
                 self.claim(
                     "all windows add up to what has moved", netted == moved, name, ledger, netted, moved
                 )
             for id, lines in self.lines.items():
-                if lines[0]["escrow"] == hub["name"]:
+                if lines[0]["escrow"] in escrows:
                     found = [places[id, ledger] for ledger in {it["ledger"] for it in lines}]
                     self.claim(
                         "a payment is in one window, with all its legs",

@@ -21,11 +21,15 @@ for name, default in {
     "seconds": 60,
     "clients": 12,
     "bursts": 0,
+    "pay-bursts": 0,
+    "core-clients": 0,
+    "clerks": 0,
     "cores": 0,
     "items": 20,
     "limit": 10**9,
 }.items():
     flags.add_argument(f"--{name}", type=int, default=default)
+flags.add_argument("--linked", action="store_true", help="one scheme, whose banks move singly")
 flags.add_argument("--tight", action="store_true", help="tiny outboxes and queues")
 flags.add_argument("--libraries", action="store_true", help="call through the client libraries")
 ARGS = flags.parse_args()

@@ -4,18 +4,20 @@ import itertools
 import threading
 
 import judge
-from bursts import Burster
+from bursts import Burster, PayBurster
 from clients import EMPTY, LIMIT, OPENING, RICH, SHARED, SPARE, TREASURY, Client, close_windows, follow
+from cores import Core, CoreClient
 from faults import adopt_governors, kernel_settings, prepare_faults, storm
+from files import Clerk, hire
 from net import ROOT, Kernel, Ref, Scheme, each, now, sleep, until
-from record import ARGS, EVENTS, PATIENCE_S, ask, note, save
+from record import ARGS, EVENTS, PATIENCE_S, ask, insist, note, save
 
 
 def set_up() -> Scheme:
     # West's hub is beside its bank, so its payments within that bank need a witness.
     net = Scheme(("north", "south", "west"), ("centre", "spare", "west"), LIMIT, **kernel_settings())
     net.sent, net.paid, net.asked = [], [], []
-    net.spare, net.moving = itertools.count(), threading.Lock()
+    net.spare, net.files, net.moving = itertools.count(), itertools.count(), threading.Lock()
     adopt_governors(net, "--directory", "registry/directory")
 
     def furnish(it: Kernel) -> None:
@@ -54,6 +56,13 @@ def set_up() -> Scheme:
         }
 
     each(furnish, net.parties)
+    net.cores = each(Core, net.banks) if ARGS.core_clients else []
+    each(hire, net.banks if ARGS.clerks else [])
+    if ARGS.linked:
+        hubs = [it.addresses["hub"] for it in net.hubs]
+        each(lambda it: it.call(it.hub, "link", hubs), net.hubs)
+        for bank, hub in zip(net.banks, hubs, strict=True):
+            bank.call(bank.bank, "join_scheme", hub, hubs)
     prepare_faults(net)
     return net
 
@@ -68,6 +77,7 @@ def final_state(net: Scheme) -> dict:
         # An item that waits to be tried again is in no list of settlements.
         busy = any(file and not file["done"] for it in net.hubs for file in files_at(it).values())
         busy = busy or any(it.call(it.escrow, "unfinished")["rows"] for it in net.hubs)
+        busy = busy or not all(it.is_quiet for it in net.cores)
         return not busy and not any(
             it.call(it.bank, how, n)["rows"]
             for it in net.banks
@@ -95,6 +105,11 @@ def final_state(net: Scheme) -> dict:
             if op["method"] == "request" and op["kernel"] == it.name
         }.values():
             ask(it, "bank", "request", terms, last=True)
+    if ARGS.linked:
+        # A close that was cut short must be repeated.
+        first = net.hubs[0]
+        if last := until(lambda: first.ask(first.hub, "window").get("result"), patience - now(), 2):
+            insist(first, "hub", "close_window", last["number"])
     for hub in net.hubs:
         state["hubs"][hub.name] = found = {
             "outcomes": hub.rows(hub.escrow, "outcomes"),
@@ -106,7 +121,7 @@ def final_state(net: Scheme) -> dict:
         if "result" not in (body := hub.ask(hub.hub, "window")):
             found["unavailable"] = body
             continue
-        for it in net.banks:
+        for it in [] if ARGS.linked else net.banks:
             it.call(it.bank, "join", hub.addresses["hub"])
         for number in range(1, body["result"]["number"] + 1):
             found["windows"].append(
@@ -132,12 +147,20 @@ def case() -> tuple[bool, str]:
         for it in net.banks
         for vat in ("feed", "bank")
     ]
+    followers += [
+        threading.Thread(target=job, args=(over,), daemon=True)
+        for it in net.cores
+        for job in (it.follow, it.repeat)
+    ]
     for it in followers:
         it.start()
     jobs = [Client(net, n).run for n in range(ARGS.clients)] + [
         Client(net, 100 + n).run_slow for n in range(12)
     ]
     jobs += [Burster(net, 200 + n).run for n in range(ARGS.bursts)]
+    jobs += [PayBurster(net, 300 + n).run for n in range(ARGS.pay_bursts)]
+    jobs += [CoreClient(net, 400 + n).run for n in range(ARGS.core_clients)]
+    jobs += [Clerk(net, 500 + n).run for n in range(ARGS.clerks)]
     storm(net, jobs + [lambda it=it: close_windows(it) for it in net.hubs])
     try:
         note("state", **final_state(net))

@@ -30,6 +30,14 @@ def eventually(holds: Callable[[], T]) -> T:
     return found
 
 
+def has_stopped(pid: int) -> bool:
+    """One thread takes a SIGSTOP, and the others run on until it has had a core."""
+    try:
+        return all("State:\tT" in it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 class Cluster(ExitStack):
     """A slot is one process: each kernel's copies in turn."""
 
@@ -94,7 +102,10 @@ class Cluster(ExitStack):
         return Ref(self.operate(to, "ref", "import", self.operate(home, "ref", "share", url.token)))
 
     def signal(self, slot: int, number: signal.Signals) -> None:
-        os.kill(self.slots[slot]["pid"], number)
+        pid = self.slots[slot]["pid"]
+        os.kill(pid, number)
+        if number == signal.SIGSTOP:
+            eventually(lambda: has_stopped(pid))
 
     def kill(self, slot: int) -> None:
         self.signal(slot, signal.SIGKILL)

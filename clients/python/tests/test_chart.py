@@ -79,7 +79,7 @@ def render(home: Path, *more: str) -> dict[str, Any]:
     card = yaml.safe_load(run(PROGRAM, "--json", "--dir", home / "bank", "member", "card"))
     values = [
         "--set-string",
-        f"image=vatkeep:0.7.0,id={card['id']},name=bank,secret=key,tlsSecret=tls",
+        f"image=vatkeep:0.8.0,id={card['id']},name=bank,secret=key,tlsSecret=tls",
         *more,
     ]
     values += ["--set", "publicServiceType=LoadBalancer", "--set-file", f"roster={home}/bank/roster.toml"]

@@ -3,6 +3,9 @@
 use serde::Deserialize;
 use serde_json::Value;
 
+/// Why a settlement that is still open has no proof. The admin socket carries no `retry`, so commands go by this text.
+pub const NO_OUTCOME_YET: &str = "that settlement has no outcome yet";
+
 /// An escrow's wait for one ledger. Times are from the settlement's submission.
 #[derive(PartialEq, Debug, Deserialize)]
 pub struct Step {

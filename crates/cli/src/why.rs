@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use serde_json::{Value, json};
 use vatkeep_abi::Time;
-use vatkeep_api::timeline::Step;
+use vatkeep_api::timeline::{NO_OUTCOME_YET, Step};
 use vatkeep_client::{Code, Error};
 use vatkeep_kernel::admin::{Answer, CallInfo, Command, PromiseInfo};
 use vatkeep_node::Statement;
@@ -66,8 +66,14 @@ impl Why {
         }
         let (ended, is_pending) = ended(operator, &self.text, self.payer.as_ref()).await?;
         lines.extend(ended.iter().flat_map(describe_ended));
-        let is_found = !ended.is_empty() || !calls.is_empty() && (is_pending || self.payer.is_none());
-        if !is_found && !calls.is_empty() {
+        let is_found = !ended.is_empty() || is_pending || !calls.is_empty() && self.payer.is_none();
+        if is_pending && calls.is_empty() {
+            // A hub's list shares one call, which names none of its payments.
+            lines.push(printable(&format!(
+                "An escrow here has {}, with no outcome yet. `vatkeep status` says which peers are holding things up.",
+                self.text
+            )));
+        } else if !is_found && !calls.is_empty() {
             lines.insert(0, "No escrow here has that ID from that payer.".into());
         } else if !is_found {
             let advice = "If it has ended, `vatkeep outcome URL KEY` gives its outcome, and a bank's payment needs --payer. \
@@ -96,9 +102,9 @@ async fn ended(console: &Console, id: &str, payer: Option<&String>) -> Result<(V
         {
             Ok(Ok(proof)) => found.push(Statement::read(&proof)?.claims["settlement"].take()),
             Ok(Err(ref error))
-                if let Some(Error { code: Code::UnknownKey, retry, .. }) = error.downcast_ref() =>
+                if let Some(Error { code: Code::UnknownKey, message, .. }) = error.downcast_ref() =>
             {
-                is_pending |= retry
+                is_pending |= message == NO_OUTCOME_YET
             }
             Ok(Err(error)) => eprintln!(
                 "The vat {} cannot say if it has ended: {}",

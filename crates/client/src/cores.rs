@@ -104,6 +104,8 @@ pub struct CorePage {
     pub more: bool,
     /// The bank has been restored: answer again each offer that has no end.
     pub last_shared: Option<u64>,
+    /// What the hub calls this bank, once it has had an offer.
+    pub own_name: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ use crate::{
 };
 
 pub(crate) const BEATS_PER_TICK: u64 = 4;
+pub(crate) const NAP_BEATS: u64 = 2;
 const RETRY_TICKS: u64 = 5;
 /// For how long a copy that has stepped aside is passed over the first time. It doubles each time, up to a limit.
 const UNFIT_TICKS: u64 = 600;
@@ -34,10 +35,23 @@ pub type InHand = [Option<u64>; 2];
 pub(crate) enum Rest {
     /// At the next beat: it leads under steady traffic, or may soon have to act on a leader's silence.
     Alert,
+    /// After [`NAP_BEATS`], which it counts: it leads under steady traffic, but has nothing in hand.
+    Napping,
     /// At the next tick, but it counts the beats meanwhile, so that it knows in which one its leader fell silent.
     Dozing,
     /// At the next tick. Whatever it hears meanwhile counts as heard in the last beat, so no silence is overstated.
     Asleep,
+}
+
+impl Rest {
+    fn beats_after(self, beat: u64) -> u64 {
+        let period = match self {
+            Self::Alert => 1,
+            Self::Napping => NAP_BEATS,
+            Self::Dozing | Self::Asleep => BEATS_PER_TICK,
+        };
+        period - beat % period
+    }
 }
 
 /// What outlasts one opening of the store.
@@ -263,10 +277,10 @@ impl Core {
             self.wake_at += self.beat();
             self.context.in_hand = in_hand;
         }
-        if self.rest == Rest::Dozing {
+        if matches!(self.rest, Rest::Napping | Rest::Dozing) {
             let beats_left = self.wake_at.saturating_sub(now_us).div_ceil(self.context.beat_us()).max(1);
             let context = &mut self.context;
-            context.beat = context.beat.max(((context.tick + 1) * BEATS_PER_TICK).saturating_sub(beats_left));
+            context.beat += self.rest.beats_after(context.beat).saturating_sub(beats_left);
         }
     }
 
@@ -321,7 +335,7 @@ impl Core {
         let beats = self.sleep_beats;
         self.step(|running, context| running.beat(context, beats));
         self.rest = self.running.as_ref().map_or(Rest::Asleep, |running| running.rest(&self.context));
-        self.sleep_beats = if self.rest == Rest::Alert { 1 } else { self.context.beats_to_tick() };
+        self.sleep_beats = self.rest.beats_after(self.context.beat);
         if self.rest == Rest::Asleep {
             self.context.beat += self.sleep_beats - 1;
         }

@@ -32,6 +32,7 @@ pub(crate) struct Link {
     /// When anything last came from it, even part of a long message. A stale one shows only that it does not hear us.
     pub stirred_at_tick: u64,
     pub appended_at_beat: u64,
+    pub reported_at_tick: u64,
     /// From its present session.
     pub report: Option<Report>,
     /// As it last reported, or said as the leader, in any session.

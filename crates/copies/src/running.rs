@@ -293,6 +293,7 @@ impl Running {
         match self.has_joined() && self.is_watchful(context) {
             true if self.may_doze(context) => Rest::Dozing,
             false if !self.is_pulsing() => Rest::Asleep,
+            false if self.traffic.is_napping => Rest::Napping,
             _ => Rest::Alert,
         }
     }
@@ -322,7 +323,7 @@ impl Running {
         let report_ticks = if is_idle { idling::REPORT_TICKS } else { REPORT_TICKS };
         let is_due = self.is_pulsing() || self.has_busy_leader() || context.tick.is_multiple_of(report_ticks);
         if is_due || !self.has_joined() || self.links.is_empty() {
-            self.report_to_all(context);
+            self.report_at_tick(context);
         }
         if context.tick.is_multiple_of(REPORT_TICKS) {
             self.redial_the_silent(context);

@@ -17,6 +17,9 @@ const GAP_PER_PEER_US: u64 = 30;
 /// A kernel whose clients have many calls under way keeps them further apart too, so that more calls share each message to a
 /// peer. That may take only a small part of what those calls wait anyway.
 const GAP_PER_CALL_US: u64 = 20;
+/// If its peers are near, that wait is mostly the gaps themselves, which would keep each other wide. So it takes more calls.
+const NEAR_GAP_PER_CALL_US: u64 = 5;
+const NEAR_ROUND_TRIP_US: u64 = 1000;
 const GAPS_PER_WAIT: u64 = 16;
 const WIDEST_GAP_US: u64 = 4000;
 /// A settlement waits for this many groups in a row, so that many gaps must fit in what the operator will spare.
@@ -113,7 +116,9 @@ impl Spacing {
     /// The gap that the traffic calls for.
     pub fn wide_gap_us(&self) -> u64 {
         let Traffic { calls_under_way, mean_wait_us } = self.traffic;
-        let gap_us = (mean_wait_us / GAPS_PER_WAIT).min(calls_under_way * GAP_PER_CALL_US).min(WIDEST_GAP_US);
+        let is_near = self.peer_round_trip_us < NEAR_ROUND_TRIP_US;
+        let per_call_us = if is_near { NEAR_GAP_PER_CALL_US } else { GAP_PER_CALL_US };
+        let gap_us = (mean_wait_us / GAPS_PER_WAIT).min(calls_under_way * per_call_us).min(WIDEST_GAP_US);
         let gap_us = gap_us.max(self.spare_gap_us()).min(self.most_gap_us());
         if self.is_crowded() && gap_us > LONGEST_GAP_WITH_COPIES_US { gap_us } else { 0 }
     }
@@ -207,6 +212,15 @@ mod tests {
         };
         assert_eq!([gap_us(1000, 10_000), gap_us(30, 100_000)], [SYNCS_PER_GAP * SYNC_US; 2]);
         assert_eq!([gap_us(1000, 32_000), gap_us(1000, 100_000)], [2000, WIDEST_GAP_US]);
+    }
+
+    #[test]
+    fn a_hundred_slow_calls_widen_the_gap_only_if_peers_are_some_way_off() {
+        let gap_us = |peer_round_trip_us| {
+            let traffic = Traffic { calls_under_way: 100, mean_wait_us: 32_000 };
+            gaps_us(&mut Spacing { traffic, peer_round_trip_us, ..Spacing::new(false, None) }, SYNC_US, 2)[99]
+        };
+        assert_eq!([200, 4000].map(gap_us), [SYNCS_PER_GAP * SYNC_US, 2000]);
     }
 
     #[test]

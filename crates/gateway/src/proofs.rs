@@ -1,7 +1,7 @@
 //! What a kernel signs. Each statement is made of its own answers, which have passed the gate, so none can be undone by a crash.
 
 use serde_json::{Value, json};
-use vatkeep_api::{Code, Error, transcode};
+use vatkeep_api::{Code, Error, timeline::NO_OUTCOME_YET, transcode};
 use vatkeep_kernel::{
     Reply,
     admin::{Answer, Command, EVIDENCE, ObjectInfo},
@@ -74,10 +74,7 @@ async fn of_settlement(
     match settlement["status"]["outcome"].as_str() {
         Some("committed" | "refunded") => {}
         Some(_) => {
-            return Err(Error {
-                retry: true,
-                ..Error::refused(Code::UnknownKey, "that settlement has no outcome yet")
-            });
+            return Err(Error { retry: true, ..Error::refused(Code::UnknownKey, NO_OUTCOME_YET) });
         }
         None => {
             let more =

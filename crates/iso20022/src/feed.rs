@@ -27,7 +27,7 @@ impl Worker {
         let [more, restored] = [page.more, page.last_shared.is_some()].map(|it| it.to_string());
         out.tagged("Messages", &[("next", &page.next), ("more", &more), ("restored", &restored)], |out| {
             for row in &page.rows {
-                match self.show(feed, row) {
+                match self.show(feed, row, page.own_name.as_deref()) {
                     Ok(Some((event, document))) => {
                         let direction = if row.direction == Direction::In { "in" } else { "out" };
                         let facts = [
@@ -51,20 +51,20 @@ impl Worker {
         Ok(out.0)
     }
 
-    fn show(&self, feed: Feed, row: &CoreRow) -> Result<Option<(&'static str, String)>> {
+    fn show(&self, feed: Feed, row: &CoreRow, own: Option<&str>) -> Result<Option<(&'static str, String)>> {
         Ok(Some(match (row.event, feed) {
             (Event::Committed, _) if feed == Feed::Entries || row.deadline.is_none() => {
                 ("committed", self.notify(row))
             }
             (_, Feed::Entries) => return Ok(None),
-            (Event::Offered, _) => ("offered", self.offer(row)?),
+            (Event::Offered, _) => ("offered", self.offer(row, own)?),
             (Event::Committed, _) => ("committed", self.end(row, State::Committed)),
             (Event::Released, _) => ("released", self.end(row, State::Released)),
         }))
     }
 
     /// The other bank wrote the message, so it must be seen to say what the payment does.
-    fn offer(&self, row: &CoreRow) -> Result<String> {
+    fn offer(&self, row: &CoreRow, own: Option<&str>) -> Result<String> {
         let details =
             row.details.as_ref().ok_or_else(|| Refusal::unfit("NARR", "its details have been lost"))?;
         let (carried, kind) = (Carried::of(Some(details)), kind_of(Some(details)));
@@ -81,6 +81,14 @@ impl Worker {
             return Err(Refusal::unfit(
                 "AGNT",
                 format!("it is from {}, but its `InstgAgt` is another bank", row.bank),
+            ));
+        }
+        if let Some(own) = own
+            && !transfer.may_be_for(&self.settings.agents, own)?
+        {
+            return Err(Refusal::unfit(
+                "AGNT",
+                format!("it has come to {own}, but names another bank as its receiver"),
             ));
         }
         if !transfer.agrees_with(details)? {

@@ -1,6 +1,6 @@
 //! What a core posts: payments, returns, verdicts and inquiries, alone or many in an envelope.
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{Either, TryFutureExt, join_all, ready, try_join_all};
 use vatkeep_client::{
     cores::{CorePayment, Direction, State, Verdict},
     payments::{Order, Payee},
@@ -73,16 +73,28 @@ impl Worker {
         let verdicts =
             steps.iter().filter_map(|it| if let Step::Answer(it, _) = it { Some(it.clone()) } else { None });
         let mut states = self.answer(&Vec::from_iter(verdicts)).await.into_iter();
-        Vec::from_iter(steps.into_iter().map(|step| match step {
-            Step::Done(reply) => reply,
-            Step::Answer(_, about) => match states.next().expect("each verdict has one") {
-                Ok(State::TooOld) => {
-                    Refusal::new(410, "DT01", "the offer is too old for its end to be known").into()
-                }
-                Ok(state) => self.report(&Status { state: Some(state), ..Status::default() }, &about),
-                Err(refusal) => refusal.into(),
-            },
-        }))
+        let replies = steps.into_iter().map(|step| match step {
+            Step::Done(reply) => Either::Left(ready(reply)),
+            Step::Answer(verdict, about) => {
+                let state = states.next().expect("each verdict has one");
+                let report = async move { self.report_verdict(&verdict.key, state?, &about).await };
+                Either::Right(report.unwrap_or_else(Reply::from))
+            }
+        });
+        join_all(replies).await
+    }
+
+    /// The bank answers a verdict with no reason, so that of a released offer is looked up.
+    async fn report_verdict(&self, key: &str, state: State, about: &References) -> Result<Reply> {
+        let too_old = || Refusal::new(410, "DT01", "the offer is too old for its end to be known");
+        match state {
+            State::TooOld => Err(too_old()),
+            State::Released => {
+                let offer = one(Box::pin(self.find(about, Some(key), Direction::In)).await?)?;
+                self.report_end(&offer.ok_or_else(too_old)?, about)
+            }
+            _ => Ok(self.report(&Status { state: Some(state), ..Status::default() }, about)),
+        }
     }
 
     /// The bank refuses all for one bad key, so they are then sent apart.

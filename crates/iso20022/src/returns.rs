@@ -77,7 +77,7 @@ impl Worker {
             match self.core.return_payment(&terms).await {
                 Ok(_) => answered = Some(next),
                 Err(error) => match bank_code(&error).as_deref() {
-                    Some("id_used" | "paid_before") => answered = Some(next),
+                    Some("id_used" | "paid_before" | "refunded_before") => answered = Some(next),
                     Some("part_missing") if parts.iter().any(is_open) => {
                         return Err(Refusal::for_now("an earlier return of this payment is under way"));
                     }

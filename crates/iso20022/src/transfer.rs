@@ -88,8 +88,20 @@ impl<'a> Transfer<'a> {
     /// An agent that is not in the table, such as the scheme itself, is passed over.
     pub fn receiver<'b>(&self, agents: &'b Agents) -> Result<Option<&'b str>> {
         let (own, group) = (Some(self.transaction), Some(self.message.group));
-        let last = if self.is_return() { "RtrChain/CdtrAgt" } else { "CdtrAgt" };
-        Self::first_bank(agents, [(own, "InstdAgt"), (group, "InstdAgt"), (own, "IntrmyAgt1"), (own, last)])
+        Self::first_bank(
+            agents,
+            [(own, "InstdAgt"), (group, "InstdAgt"), (own, "IntrmyAgt1"), self.creditors_agent()],
+        )
+    }
+
+    fn creditors_agent(&self) -> (Option<&'a Element>, &'static str) {
+        (Some(self.transaction), if self.is_return() { "RtrChain/CdtrAgt" } else { "CdtrAgt" })
+    }
+
+    /// Whether it names no other bank of the scheme as its receiver, or as its creditor's.
+    pub fn may_be_for(&self, agents: &Agents, bank: &str) -> Result<bool> {
+        let named = [self.receiver(agents)?, Self::first_bank(agents, [self.creditors_agent()])?];
+        Ok(named.into_iter().flatten().all(|it| it == bank))
     }
 
     /// Whether it names no other bank of the scheme as its sender.

@@ -221,6 +221,8 @@ pub(crate) enum ToKernel {
     Watch(PromiseId, Option<Box<str>>),
     /// Whether this pinned URL is now among those that a restore has lost.
     UrlLost(crate::admin::UrlId, bool),
+    /// A root has had a call that casts it.
+    DoubtOfSketches(crate::clients::sketches::Doubt),
     /// The kernel has been fenced, and must be cut off from everyone.
     Fence,
     /// What it wants of any member may have changed.

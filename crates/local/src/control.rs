@@ -129,8 +129,14 @@ impl Network {
         try_join_all(running.map(|slot| self.stop(slot))).await.map(drop)
     }
 
+    /// Returns once it has stopped. One thread takes the signal, and the others run on until that one has had a core.
     pub fn pause(&self, slot: impl Into<Slot>) {
+        let slot = slot.into();
         self.signal(slot, Signal::SIGSTOP);
+        // Another caller may resume it meanwhile.
+        for _ in (0..2000).take_while(|_| self.pid(slot).is_some_and(has_running_thread)) {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
     }
 
     pub fn resume(&self, slot: impl Into<Slot>) {
@@ -170,4 +176,11 @@ impl SlotState {
     fn usage(&mut self) -> Usage {
         self.earlier.then(self.process.as_mut().and_then(|process| process.usage()).unwrap_or_default())
     }
+}
+
+/// One that waits for a disk does not count, since it stops before it runs any more of the program.
+fn has_running_thread(pid: u32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut states = threads.filter_map(|it| std::fs::read_to_string(it.path().join("status")).ok());
+    states.any(|it| it.contains("State:\tR") || it.contains("State:\tS"))
 }

@@ -4,6 +4,7 @@
 
 mod access;
 mod delegate;
+mod lists;
 mod notes;
 mod passes;
 mod ports;
@@ -61,6 +62,7 @@ pub(crate) struct Office {
     port: OnceLock<Port>,
     passes: watch::Sender<Passes>,
     notes: notes::Notes,
+    pub stamps: lists::Stamps,
     pub revocations: crate::revocations::Revocations,
     /// The operator that each command is being run for, by its process.
     delegates: Mutex<HashMap<u32, String>>,

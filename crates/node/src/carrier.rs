@@ -4,6 +4,8 @@
 //! [`PREFACE`] and the two copies' numbers; then each message is a kind, a length and its bytes. Integers
 //! are little-endian.
 
+mod acks;
+
 use std::{
     collections::{BTreeMap, HashMap},
     future::{poll_fn, ready},
@@ -22,6 +24,7 @@ use tokio::{
 };
 use vatkeep_copies::Copies;
 
+use self::acks::Acks;
 use crate::{
     CopyMember, PublicKey,
     connect::{Connection, Connector, HANDSHAKE_TIMEOUT, Stream, accept_forever},
@@ -236,7 +239,7 @@ impl Ends {
     }
 
     async fn read_messages(&self, from: u64, stream: &mut Stream) -> io::Result<()> {
-        let mut message = Vec::new();
+        let (mut message, mut acks) = (Vec::new(), Acks::default());
         loop {
             let (kind, length) = (stream.read_u8().await?, stream.read_u32_le().await?);
             if length > MAX_MESSAGE_BYTES {
@@ -256,6 +259,10 @@ impl Ends {
                     self.shared.side.spawn_blocking(move || drop(compiler.prepare(&module)));
                 }
                 _ => return Err(ErrorKind::InvalidData.into()),
+            }
+            let (socket, tls) = stream.get_ref();
+            if socket.buffer().is_empty() && tls.wants_read() {
+                acks.note_read(socket.get_ref());
             }
             message.clear();
             message.shrink_to(KEPT_BUFFER_BYTES);

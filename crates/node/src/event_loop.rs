@@ -103,6 +103,10 @@ impl EventLoop {
                 let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.wake_at());
                 let deadline =
                     wake_at_us.and_then(|us| shared.started.checked_add(Duration::from_micros(us)));
+                if self.running.as_ref().is_some_and(|it| !it.engine.has_batch() && !it.engine.is_watching())
+                {
+                    shared.mailbox.ignore_free_log();
+                }
                 self.home.wait(&shared.mailbox, deadline);
             }
             self.step(Self::take_inputs)?;

@@ -76,6 +76,10 @@ pub(crate) enum KernelInput {
 }
 
 impl Input {
+    fn frees_log(&self) -> bool {
+        matches!(self, Self::Store { event: vatkeep_store::Event::Written { .. }, .. })
+    }
+
     /// Whether it may wait for the end of a rest.
     fn is_traffic(&self) -> bool {
         matches!(self, Self::Kernel(KernelInput::Clients(_) | KernelInput::Ready(_) | KernelInput::Pumped(_)))
@@ -88,6 +92,8 @@ struct Queue {
     /// Set only while the loop is waiting.
     waiting: Option<Waker>,
     is_resting: bool,
+    /// Nothing waits for the log to be free, so that news can wait for the next input.
+    ignores_free_log: bool,
     turns: u64,
     /// The reads on other threads that calls are waiting for, numbered in order.
     reads: BTreeSet<u64>,
@@ -104,7 +110,8 @@ impl Mailbox {
 
     pub fn send(&self, input: Input) {
         let mut queue = self.lock();
-        let wakes = !(queue.is_resting && input.is_traffic());
+        let is_ignored = queue.ignores_free_log && input.frees_log();
+        let wakes = !(is_ignored || queue.is_resting && input.is_traffic());
         queue.inputs.push(input);
         let waiting = queue.waiting.take_if(|_| wakes);
         drop(queue);
@@ -115,6 +122,11 @@ impl Mailbox {
 
     pub fn tell(&self, input: KernelInput) {
         self.send(Input::Kernel(input));
+    }
+
+    /// Until the mail is next taken.
+    pub fn ignore_free_log(&self) {
+        self.lock().ignores_free_log = true;
     }
 
     /// Whether there is mail. If not, `waker` is woken when there is.
@@ -133,7 +145,7 @@ impl Mailbox {
     /// Swaps the mail with `empty`, so that neither buffer is allocated again.
     pub fn take(&self, empty: &mut Vec<Input>) {
         let mut queue = self.lock();
-        queue.waiting = None;
+        (queue.waiting, queue.ignores_free_log) = (None, false);
         queue.turns += 1;
         std::mem::swap(&mut queue.inputs, empty);
     }

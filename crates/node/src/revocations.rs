@@ -8,7 +8,7 @@ mod recall;
 use std::{
     collections::{BTreeSet, HashMap},
     fs::File,
-    io::{self, BufRead, BufReader, Seek, SeekFrom, Write},
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
     ops::Range,
     sync::{
         Arc, Mutex,
@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use tokio::{
     task::{AbortHandle, JoinSet},
@@ -40,10 +40,10 @@ use crate::{
     shared::{Condition, Shared, lock},
 };
 
-const FILE: &str = "urls.revoked";
+pub(crate) const FILE: &str = "urls.revoked";
 /// While it is there, no [`Line::Listed`] counts. It is empty, so that it fits on a full disk.
 const UNLISTED: &str = "urls.unlisted";
-const ASK_EVERY: Duration = Duration::from_secs(5);
+const ASK_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 /// About the most that is read at once.
 const PART_BYTES: usize = 8 << 20;
@@ -61,8 +61,10 @@ enum Line {
     /// See [`vatkeep_kernel::admin::KEPT`].
     Kept(Vec<UrlId>),
     Pinned(Vec<UrlId>),
-    /// In hex. See [`Kernel::recall_deeds`].
-    Deed(String),
+    /// In hex, after the boot that listed it. See [`Kernel::recall_deeds`].
+    Deed(u64, String),
+    /// See [`Kernel::recall_doubts_of_sketches`].
+    Doubt(u64),
     /// An operator's key, and which change to it lowered its role.
     Lowered(String, u32),
     /// See [`vatkeep_kernel::admin::SETTLED`].
@@ -92,6 +94,13 @@ enum Line {
         boot: u64,
         list: Option<String>,
         settles: Vec<u64>,
+        /// The store's boot before this one.
+        previous: Option<u64>,
+    },
+    /// These boots have no [`Line::Led`], and had ended when this one began. Without this line, it knows what its previous one did.
+    After {
+        boot: u64,
+        ended: BTreeSet<u64>,
     },
     /// These boots may have confirmed what their file could not take.
     Holed(Vec<u64>),
@@ -114,6 +123,8 @@ pub(crate) struct Revocations {
     /// See [`UrlNews::wants_deeds`].
     is_offer_due: AtomicBool,
     census: Mutex<Option<AbortHandle>>,
+    /// The running kernel's boot, and its store's earlier ones.
+    boots: Mutex<(u64, Vec<u64>)>,
 }
 
 impl Revocations {
@@ -131,26 +142,34 @@ fn encode(lines: impl IntoIterator<Item = Line>) -> String {
     lines.into_iter().map(|line| format!("\n{}", serde_json::json!(line))).collect()
 }
 
-/// Each with the offset of its end.
+/// Each with the offset of its end. It stops where the file ends now: after one that is added meanwhile, the newline
+/// between the two would be counted twice.
 fn read(dir: &Dir, mut offset: usize) -> Result<impl Iterator<Item = io::Result<(Vec<u8>, usize)>>> {
     let path = dir.path().join(FILE);
     let mut file = files::exists(&path)?.then(|| File::open(&path)).transpose()?;
-    ensure!(offset <= length(dir), "{FILE} has been replaced");
+    let Some(rest) = length(dir).checked_sub(offset) else { bail!("{FILE} has been replaced") };
     file.as_mut().map(|file| file.seek(SeekFrom::Start(offset as u64))).transpose()?;
-    Ok(file.into_iter().flat_map(|file| BufReader::new(file).split(b'\n')).map(move |line| {
-        let line = line?;
-        offset += line.len() + 1;
-        Ok((line, offset - 1))
-    }))
+    Ok(file.into_iter().flat_map(move |file| BufReader::new(file.take(rest as u64)).split(b'\n')).map(
+        move |line| {
+            let line = line?;
+            offset += line.len() + 1;
+            Ok((line, offset - 1))
+        },
+    ))
 }
 
 fn length(dir: &Dir) -> usize {
     dir.path().join(FILE).metadata().map_or(0, |it| it.len() as usize)
 }
 
-fn for_each(dir: &Dir, mut take: impl FnMut(Line)) -> Result<()> {
+fn for_each(dir: &Dir, take: impl FnMut(Line)) -> Result<()> {
+    for_each_within(dir, usize::MAX, take)
+}
+
+fn for_each_within(dir: &Dir, bytes: usize, mut take: impl FnMut(Line)) -> Result<()> {
     for line in read(dir, 0)? {
-        serde_json::from_slice(&line?.0).into_iter().for_each(&mut take);
+        let (line, end) = line?;
+        serde_json::from_slice(&line).into_iter().filter(|_| end <= bytes).for_each(&mut take);
     }
     Ok(())
 }
@@ -239,6 +258,7 @@ impl Shared {
             kept,
             pinned,
             deeds,
+            doubts,
             wants_deeds,
             settled,
             shared,
@@ -247,13 +267,15 @@ impl Shared {
         if wants_deeds && !self.office.revocations.is_offer_due.swap(true, SeqCst) {
             self.side.spawn(self.clone().offer_deeds());
         }
+        let boot = || lock(&self.office.revocations.boots).0;
         let any = |urls: Vec<UrlId>| Some(urls).filter(|urls| !urls.is_empty());
         self.spread(
             shown
                 .into_iter()
                 .map(|(to, urls)| Line::Shown(to, urls))
                 .chain(any(pinned).map(Line::Pinned))
-                .chain(deeds.into_iter().map(hex::encode).map(Line::Deed))
+                .chain(deeds.into_iter().map(|deed| Line::Deed(boot(), hex::encode(deed))))
+                .chain(doubts.into_iter().map(Line::Doubt))
                 .chain(any(revoked).map(Line::Revoked))
                 .chain(any(ended).map(Line::Ended))
                 .chain(any(kept).map(Line::Kept))
@@ -326,11 +348,11 @@ impl Shared {
     }
 
     /// Gives that copy's number, once all of its file has been merged.
-    async fn fetch_revocations(self: Arc<Self>, copy: u64) -> Option<u64> {
+    pub async fn fetch_revocations(self: Arc<Self>, copy: u64) -> Option<u64> {
         // After any failure it begins again, since that copy may have another disk.
         let mut offset = lock(&self.office.revocations.offsets).remove(&copy).unwrap_or(0);
         loop {
-            let answer = self.clone().ask_copy(copy, AdminRequest::Revocations(offset), ASK_EVERY).await;
+            let answer = self.clone().ask_copy(copy, AdminRequest::Revocations(offset), ASK_PATIENCE).await;
             let AdminAnswer::Line(text) = answer? else { return None };
             let is_last = text.len() <= PART_BYTES;
             offset += text.len();
@@ -348,24 +370,32 @@ impl Shared {
         fetches.join_all().await.into_iter().flatten().collect()
     }
 
-    pub async fn keep_fetching_revocations(self: Arc<Self>) {
-        let mut is_named = false;
-        loop {
-            let others = self.other_copies();
-            if !is_named && !others.is_empty() {
-                is_named = self.with_dir(name_list).await.is_ok();
-            }
-            self.fetch_from_each(others).await;
-            sleep(ASK_EVERY).await;
-        }
+    /// Once in each process of one of several copies.
+    pub async fn name_revocations(&self) -> Result<()> {
+        self.with_dir(name_list).await
     }
 
     /// Call it at each boot. If the last one listed no revocations, what is left of the URLs tells which they were.
     /// `settles` is what [`Self::recall_revocations`] gave, if the store was restored.
     pub fn list_earlier_revocations(self: &Arc<Self>, kernel: &Kernel, settles: Vec<u64>) {
         let (shared, (boot, ends)) = (self.clone(), kernel.branches());
-        self.spread([Line::Led { boot, list: list_id(&self.dir).ok(), settles }]);
+        let (history, bytes) = (Vec::from_iter(ends.iter().map(|&(its, _)| its)), length(&self.dir));
+        self.spread([Line::Led {
+            boot,
+            list: list_id(&self.dir).ok(),
+            settles,
+            previous: history.last().copied(),
+        }]);
+        *lock(&self.office.revocations.boots) = (boot, history.clone());
+        // A line that comes later may be of a later boot.
+        let list_ended = move |dir: &Dir| match Coverage::read_within(dir, bytes)?.newly_ended(&history) {
+            Some(ended) => append(dir, encode([Line::After { boot, ended }]).as_bytes()),
+            None => Ok(()),
+        };
         let census = self.side.spawn(async move {
+            while shared.with_dir(list_ended.clone()).await.is_err() {
+                sleep(RETRY_EVERY).await;
+            }
             while !shared.is_serving() || shared.take_census(boot, ends.clone()).await.is_err() {
                 sleep(RETRY_EVERY).await;
             }
@@ -418,5 +448,23 @@ impl Shared {
             drop(tokio::fs::remove_file(self.dir.path().join(UNLISTED)).await);
         }
         save(Line::Listed(boot)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_that_is_added_during_a_reading_moves_no_offset_past_the_end() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = Dir::new(home.path());
+        let add = |boot| append(&dir, encode([Line::Listed(boot)]).as_bytes()).unwrap();
+        add(1);
+        let mut lines = read(&dir, 0).unwrap().map(Result::unwrap);
+        let (_, first_end) = lines.find(|(line, _)| !line.is_empty()).unwrap();
+        add(2);
+        let end = lines.last().map_or(first_end, |(_, end)| end);
+        assert_eq!(end + part(&dir, end).unwrap().len(), length(&dir));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use vatkeep_abi::CodeId;
 use wasmtime::{Config, Engine, InstancePre, Linker, Module, ProfilingStrategy};
@@ -30,6 +30,8 @@ struct Shared {
     places: Places,
     /// Never held while compiling, so a deploy does not hold up the kernel's thread.
     ready: Mutex<HashMap<CodeId, Compiled>>,
+    /// Threads that want one module take turns, so that only the first makes it. Each would hold its native code twice.
+    turns: Mutex<HashMap<CodeId, Weak<Mutex<()>>>>,
 }
 
 fn config() -> Config {
@@ -77,7 +79,7 @@ impl Compiler {
             .and_then(|engine| imports::linker(&engine))
             .map_err(|error| format!("cannot start wasmtime: {error:#}"))?;
         let (cache, places) = (cache_dir.map(|dir| Cache::new(dir, is_shared)), Places::within(memory_bytes));
-        Ok(Self(Arc::new(Shared { linker, cache, places, ready: Mutex::default() })))
+        Ok(Self(Arc::new(Shared { linker, cache, places, ready: Mutex::default(), turns: Mutex::default() })))
     }
 
     /// Does the slow part of [`vatkeep_abi::Vm::load`] on the calling thread, or says what is wrong with the module.
@@ -99,6 +101,8 @@ impl Compiler {
     }
 
     pub(crate) fn compiled(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
+        let turn = self.turn(code);
+        let _turn = lock(&turn);
         if let Some(compiled) = self.get(code) {
             return Ok(compiled);
         }
@@ -111,6 +115,14 @@ impl Compiler {
             None => self.compile(code, module)?,
         };
         Ok(self.ready().entry(code).or_insert(compiled).clone())
+    }
+
+    fn turn(&self, code: CodeId) -> Arc<Mutex<()>> {
+        let mut turns = lock(&self.0.turns);
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = turns.get(&code).and_then(Weak::upgrade).unwrap_or_default();
+        turns.insert(code, Arc::downgrade(&turn));
+        turn
     }
 
     fn compile(&self, code: CodeId, module: &[u8]) -> Result<Compiled, String> {
@@ -140,6 +152,10 @@ impl Compiler {
     }
 
     fn ready(&self) -> MutexGuard<'_, HashMap<CodeId, Compiled>> {
-        self.0.ready.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.0.ready)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -177,6 +177,12 @@ impl Vm for Sandbox {
             loaded = self.modules.get_mut(&code).expect("it was just found");
         }
         let mut instance = loaded.instance.take().expect("one was made");
+        let fuel = match delivery {
+            Delivery::Start { .. } | Delivery::Upgrade { .. } => {
+                fuel.saturating_add(program::fuel_to_read(&loaded.compiled.image))
+            }
+            _ => fuel,
+        };
         let outcome = instance.crank(fuel, &delivery, host, &mut self.spare);
         loaded.instance = instance.reset();
         outcome

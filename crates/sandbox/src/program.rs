@@ -18,6 +18,14 @@ const SECTION: &str = "vatkeep.program";
 const FUEL: u64 = 4_000_000_000;
 const MAX_LOADED_BYTES: usize = 2 * MAX_INITIAL_MEMORY_BYTES;
 
+/// A long list of small numbers takes the most.
+const FUEL_PER_MADE_BYTE: u64 = 256;
+
+/// What a vat's start or upgrade may burn besides its own fuel, since the interpreter then reads all that the top level made.
+pub(crate) fn fuel_to_read(image: &Image) -> u64 {
+    FUEL.min(FUEL_PER_MADE_BYTE * image.changes().map_or(0, |made| made.len() as u64))
+}
+
 pub fn with_program(interpreter: &[u8], program: &[u8]) -> Vec<u8> {
     let mut module = interpreter.to_vec();
     CustomSection { name: SECTION.into(), data: program.into() }.append_to(&mut module);

@@ -10,6 +10,8 @@ use vatkeep_wire::record;
 pub struct Disk {
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     pub(crate) log: Vec<Vec<u8>>,
+    /// See [`crate::World::set_copy_of_0_7`].
+    pub(crate) has_copy_of_0_7: bool,
 }
 
 impl Disk {
@@ -33,6 +35,10 @@ impl Storage for Checkpoint {
         if let Some(value) = self.0.borrow().rows.get(key) {
             found(value);
         }
+    }
+
+    fn is_upgraded(&self) -> bool {
+        !self.0.borrow().has_copy_of_0_7
     }
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {

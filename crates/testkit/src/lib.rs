@@ -210,6 +210,13 @@ impl World {
         self.network().change_machine(kernel);
     }
 
+    /// Whether a copy of the kernel may still run release 0.7. A backup from that time counts as that release's, so its
+    /// restore suspends every URL.
+    #[doc(hidden)]
+    pub fn set_copy_of_0_7(&self, kernel: Kernel, has_one: bool) {
+        self.network().set_copy_of_0_7(kernel, has_one);
+    }
+
     pub fn backup(&self, kernel: Kernel) -> Backup {
         self.network().backup(kernel)
     }

@@ -39,8 +39,9 @@ struct Member {
     moves: u8,
     /// It has had input since its last turn, or had more to do then.
     due: bool,
-    /// What outlasts its disk, as `urls.revoked` does: the deeds of pinned URLs, and the URLs that were revoked.
+    /// What outlasts its disk, as `urls.revoked` does: the deeds of pinned URLs, their doubts, and the URLs that were revoked.
     deeds: Vec<Vec<u8>>,
+    doubts: Vec<u64>,
     revoked: BTreeSet<UrlId>,
 }
 
@@ -142,6 +143,7 @@ impl Network {
             moves: 0,
             due: false,
             deeds: Vec::new(),
+            doubts: Vec::new(),
             revoked: BTreeSet::new(),
         });
         for kernel in self.all() {
@@ -174,7 +176,12 @@ impl Network {
         let mut running = recovery.boot(&self.roster(kernel)).expect("the store is the kernel's own");
         if matches!(start, Start::NewIncarnation { after } if after > Incarnation(0)) {
             running.greet_every_member();
+            if disk.borrow().has_copy_of_0_7 {
+                running.suspend_urls("the backup is of release 0.7");
+                running.narrow_doubt_to_0_7();
+            }
         }
+        running.recall_doubts_of_sketches(&self.members[kernel.0].doubts);
         self.members[kernel.0].incarnation = running.status().incarnation;
         self.members[kernel.0].kernel = Some(running);
         self.name_members(kernel);
@@ -195,6 +202,11 @@ impl Network {
     pub fn crash(&mut self, kernel: Kernel) {
         self.members[kernel.0].kernel = None;
         self.all().for_each(|other| self.disconnect(kernel, other));
+    }
+
+    pub fn set_copy_of_0_7(&mut self, kernel: Kernel, has_one: bool) {
+        self.members[kernel.0].disk.borrow_mut().has_copy_of_0_7 = has_one;
+        self.members[kernel.0].due = true;
     }
 
     pub fn backup(&self, kernel: Kernel) -> Disk {
@@ -290,6 +302,7 @@ impl Network {
     fn commit(&mut self, kernel: Kernel) {
         let news = self.running(kernel).take_url_news();
         self.members[kernel.0].deeds.extend(news.deeds);
+        self.members[kernel.0].doubts.extend(news.doubts);
         self.members[kernel.0].revoked.extend(news.revoked);
         if news.wants_deeds {
             self.offer_deeds(kernel, false);

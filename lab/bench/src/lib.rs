@@ -21,6 +21,7 @@ mod flow;
 mod hog;
 mod hub;
 mod iso20022;
+mod load;
 mod members;
 mod overload;
 mod pair;
@@ -110,6 +111,8 @@ enum Benchmark {
     File(file::Args),
     /// `vatkeep payroll`, beside instant payments from the same bank.
     Payroll(payroll::Args),
+    /// `vatkeep load`, of accounts with their own balances and aliases.
+    Load(load::Args),
     /// Garbage cycles across kernels, beside live ones.
     Cycles(cycles::Args),
     /// A steady stream of dropped references on one pair.
@@ -143,6 +146,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Benchmark::Protocols(args) => protocols::run(args, rig, out).await,
             Benchmark::Iso20022(args) => iso20022::run(args, rig, out).await,
             Benchmark::Pay(args) => pay::run(args, rig, out).await,
+            Benchmark::Load(args) => load::run(args, rig, out).await,
             Benchmark::Payroll(args) => payroll::run(args, rig, out).await,
             Benchmark::Refill(args) => refill::run(args, rig, out).await,
             Benchmark::Aged(args) => aged::run(args, rig, out).await,

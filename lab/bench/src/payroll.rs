@@ -1,6 +1,6 @@
 //! A payroll by alias, through the command that users run, beside instant payments between the same banks.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Instant;
 
@@ -22,11 +22,53 @@ pub struct Args {
     /// The rows go to each in turn, the payer's included, and their accounts have the same numbers.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
     banks: u16,
-    /// The `vatkeep` program that sends it. By default that beside this one.
-    #[arg(long, value_name = "FILE")]
-    command: Option<PathBuf>,
+    #[command(flatten)]
+    commands: Commands,
     #[command(flatten)]
     bystanders: bystanders::Args,
+}
+
+#[derive(clap::Args, Debug)]
+pub struct Commands {
+    /// The `vatkeep` program that sends the file. By default that beside this one.
+    #[arg(long, value_name = "FILE")]
+    command: Option<PathBuf>,
+}
+
+impl Commands {
+    fn output(&self, fill: impl FnOnce(&mut Command) -> &mut Command) -> Result<Vec<u8>> {
+        let program = self.command.clone().unwrap_or(std::env::current_exe()?.with_file_name("vatkeep"));
+        let output = tokio::task::block_in_place(|| fill(&mut Command::new(&program)).output());
+        let output = output.context(program.display().to_string())?;
+        let said = |bytes: &[u8]| String::from_iter(String::from_utf8_lossy(bytes).chars().take(1000));
+        ensure!(
+            output.status.success(),
+            "the command failed: {}{}",
+            said(&output.stdout),
+            said(&output.stderr)
+        );
+        Ok(output.stdout)
+    }
+
+    /// Calls by a URL are not in the record of actions.
+    pub async fn url(&self, rig: &Rig, kernel: usize, vat: &str) -> Result<String> {
+        let dir = rig.network.dir(rig.network.ready(kernel).await?);
+        Ok(String::from_utf8(self.output(|it| it.arg("--dir").arg(dir).args(["vat", "url", vat]))?)?
+            .trim()
+            .to_owned())
+    }
+
+    /// Returns the command's report.
+    pub fn send_file(
+        &self,
+        verb_and_url: [&str; 2],
+        file: &Path,
+        options: &[&str],
+    ) -> Result<serde_json::Value> {
+        let report =
+            self.output(|it| it.arg("--json").args(verb_and_url).arg(file).args(options).arg("--yes"))?;
+        Ok(serde_json::from_slice(&report)?)
+    }
 }
 
 pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()> {
@@ -35,28 +77,10 @@ pub async fn run(args: &Args, rig: &rig::Args, report: &mut Report) -> Result<()
     let scheme = Scheme::open(&rig, 1, args.rows.div_ceil(args.banks.into()) + 1).await?;
     let (path, (file, deals)) = (rig.network.root().join("wages.csv"), scheme.draw_payroll(args.rows));
     std::fs::write(&path, file)?;
-    let program = args.command.clone().unwrap_or(std::env::current_exe()?.with_file_name("vatkeep"));
-    let leader = rig.network.ready(PAYERS_KERNEL).await?;
-    let url = Command::new(&program)
-        .arg("--dir")
-        .arg(rig.network.dir(leader))
-        .args(["vat", "url", "bank"])
-        .output();
-    let url = String::from_utf8(url.with_context(|| program.display().to_string())?.stdout)?;
+    let url = args.commands.url(&rig, PAYERS_KERNEL, "bank").await?;
     let send = |paid_now: u64| {
-        let mut command = Command::new(&program);
-        command.args(["--json", "payroll", url.trim()]).arg(&path);
-        command.args(["--account", "0", "--id", "wages-march", "--yes"]);
-        let output =
-            tokio::task::block_in_place(|| command.output()).context(program.display().to_string())?;
-        let said = |bytes: &[u8]| String::from_iter(String::from_utf8_lossy(bytes).chars().take(1000));
-        ensure!(
-            output.status.success(),
-            "the payroll failed: {}{}",
-            said(&output.stdout),
-            said(&output.stderr)
-        );
-        let told: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+        let told =
+            args.commands.send_file(["payroll", &url], &path, &["--account", "0", "--id", "wages-march"])?;
         ensure!(told["paid"] == args.rows && told["paid_now"] == paid_now, "the command said {told}");
         Ok(())
     };

@@ -27,6 +27,9 @@ enum Command {
     Proxy(proxy::Args),
     /// Run a kernel as `vatkeep run` does, on a disk that can be made to fail. Drills start these.
     Kernel(vatkeep_faulty::Args),
+    /// Become a program that has the usual priority.
+    #[command(hide = true)]
+    AsBefore(vatkeep_rig::AsBefore),
 }
 
 fn main() -> ExitCode {
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
         Command::Sim(args) => vatkeep_sim::run(args).map(done),
         Command::Bench(args) => vatkeep_bench::run(args),
         Command::Proxy(args) => proxy::run(args).map(done),
+        Command::AsBefore(args) => args.run().map(done),
         Command::Kernel(args) => Log::start(LevelFilter::INFO)
             .map_err(Into::into)
             .and_then(|_log| vatkeep_faulty::run(args))

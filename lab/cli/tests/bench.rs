@@ -168,6 +168,11 @@ fn each_row_of_a_payroll_is_paid_once_though_it_is_sent_twice() {
 }
 
 #[test]
+fn each_row_of_a_file_gets_its_account_and_alias() {
+    bench("load --rows 2500", "load_s rows_per_s");
+}
+
+#[test]
 fn each_item_of_a_file_is_paid_once_beside_instant_payments() {
     bench(&format!("file --items 2500 --part-items 1000 {BYSTANDERS}"), "items_per_s");
 }

@@ -12,7 +12,7 @@ use socket2::SockRef;
 use crate::{
     End,
     pipe::{Ending, Pipe, Side},
-    rules::Rules,
+    rules::{Ends, Rules},
 };
 
 /// Everything here is indexed by side: 0 is the dialler, 1 the upstream. A pipe carries what its side sends.
@@ -63,6 +63,10 @@ impl Connection {
         )?;
         self.sides.push(Side { stream, readable: false, writable: false, hung_up: false });
         Ok(())
+    }
+
+    pub fn has_any(&self, ends: &Ends) -> bool {
+        self.ends.iter().any(|end| ends.has(*end))
     }
 
     pub fn obey(&mut self, rules: &Rules) {

@@ -62,6 +62,7 @@ pub struct Proxy {
 pub struct Fault {
     shared: Arc<Shared>,
     key: usize,
+    concerned: Ends,
 }
 
 impl Proxy {
@@ -102,13 +103,13 @@ impl Proxy {
 
     /// Shapes each direction that has no shape of its own.
     pub fn shape_all(&self, shape: Shape) {
-        self.shared.change(|rules| rules.default_shape = shape);
+        self.shared.change(&Ends::All, |rules| rules.default_shape = shape);
     }
 
     /// Shapes what each `from` sends to its `to`.
     pub fn shape(&self, directions: impl IntoIterator<Item = (End, End, Shape)>) {
         let shapes = directions.into_iter().map(|(from, to, shape)| ((from, to), shape));
-        self.shared.change(|rules| rules.shapes.extend(shapes));
+        self.shared.change(&Ends::All, |rules| rules.shapes.extend(shapes));
     }
 
     /// Silences both directions between `a` and `b`.
@@ -160,13 +161,15 @@ impl Proxy {
     }
 
     fn begin(&self, outage: Outage) -> Fault {
-        Fault { shared: self.shared.clone(), key: self.shared.change(|rules| rules.outages.insert(outage)) }
+        let concerned = outage.concerns();
+        let key = self.shared.change(&concerned, |rules| rules.outages.insert(outage));
+        Fault { shared: self.shared.clone(), key, concerned }
     }
 }
 
 impl Drop for Fault {
     fn drop(&mut self) {
-        self.shared.change(|rules| rules.outages.remove(self.key));
+        self.shared.change(&self.concerned, |rules| rules.outages.remove(self.key));
     }
 }
 

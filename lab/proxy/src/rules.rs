@@ -68,6 +68,20 @@ pub(crate) enum Outage {
     Loss(Ends, Ends, f64),
 }
 
+impl Outage {
+    /// Each connection that it touches has one of these ends.
+    pub fn concerns(&self) -> Ends {
+        match self {
+            Self::Cut(ends, _)
+            | Self::OneWayCut(ends, _)
+            | Self::Down(ends, _)
+            | Self::Stranding(ends, _)
+            | Self::Loss(ends, ..) => ends.clone(),
+            Self::Off(end) => (*end).into(),
+        }
+    }
+}
+
 /// The rules for one direction.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Verdict {

@@ -22,7 +22,7 @@ use crate::{
     End,
     connection::{Connection, Next},
     poller::{Poller, WAKE},
-    rules::Rules,
+    rules::{Ends, Rules},
 };
 
 /// Poller keys from here up are listeners; those below are twice a connection's slot, plus its side.
@@ -40,8 +40,8 @@ pub(crate) struct Route {
 pub(crate) enum Order {
     Listen(Route),
     Serve(TcpStream, [End; 2], SocketAddr),
-    /// The rules have changed. Drop the sender once they are in force.
-    Obey(Sender<()>),
+    /// The rules have changed for these ends. Drop the sender once they are in force.
+    Obey(Ends, Sender<()>),
     Stop,
 }
 
@@ -60,11 +60,11 @@ impl Shared {
         self.rules.lock().expect("no one panics while holding the rules")
     }
 
-    /// Edits the rules, and waits until every connection follows them.
-    pub fn change<T>(&self, edit: impl FnOnce(&mut Rules) -> T) -> T {
+    /// Edits the rules, and waits until every connection of the ends `concerned` follows them.
+    pub fn change<T>(&self, concerned: &Ends, edit: impl FnOnce(&mut Rules) -> T) -> T {
         let result = edit(&mut self.rules());
         let (done, all_done) = mpsc::channel();
-        self.order_all(|| Order::Obey(done.clone()));
+        self.order_all(|| Order::Obey(concerned.clone(), done.clone()));
         drop(done);
         let _ = all_done.recv();
         result
@@ -140,8 +140,9 @@ impl Shard {
                         self.advance(slot);
                     }
                 }
-                Order::Obey(_done) => {
-                    let slots: Vec<usize> = self.connections.iter().map(|(slot, _)| slot).collect();
+                Order::Obey(concerned, _done) => {
+                    let connections = self.connections.iter().filter(|(_, it)| it.has_any(&concerned));
+                    let slots: Vec<usize> = connections.map(|(slot, _)| slot).collect();
                     for slot in slots {
                         self.connections[slot].obey(&self.shared.rules());
                         self.advance(slot);

@@ -9,6 +9,6 @@ mod programs;
 pub mod waits;
 
 pub use ids::Ids;
-pub use priority::run_ahead;
+pub use priority::{AsBefore, run_ahead};
 pub use programs::Programs;
 pub use waits::Waits;

@@ -43,7 +43,7 @@ fn kernels(text: &str) -> Result<RangeInclusive<usize>> {
 impl Programs {
     /// The running program. Kernels are its `kernel` subcommand.
     pub fn own() -> Result<Program> {
-        Ok(priority::kernel(&std::env::current_exe()?))
+        priority::kernel(&std::env::current_exe()?)
     }
 
     fn chooses(&self, kernel: usize) -> bool {
@@ -76,7 +76,7 @@ impl Programs {
             let mut program = match self.program.as_ref().filter(|_| self.chooses(slot.kernel)) {
                 Some(path) => priority::kernel(
                     &path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?,
-                ),
+                )?,
                 None => Self::own()?,
             };
             if let Some(cores) = self.first_kernels_cores.get(slot.kernel * network.copies() + slot.copy) {

@@ -12,7 +12,10 @@ mod watchdog;
 mod world;
 
 pub use oracle::{Id, Vat};
-pub use random::{FIRST_CRAMPED_SEED, FIRST_HASTY_SEED, FIRST_SEED_WITH_CORES, FIRST_WIDE_SEED};
+pub use random::{
+    FIRST_CRAMPED_SEED, FIRST_HASTY_SEED, FIRST_PACED_SEED, FIRST_SEED_WITH_BATCHES, FIRST_SEED_WITH_CORES,
+    FIRST_WIDE_SEED,
+};
 pub use runner::{Args, Report, run, run_seed, run_seeds};
 pub use stage::Counters;
 pub use vat::{Answer, Crank, Finish, Ref, Task, till};

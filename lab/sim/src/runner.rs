@@ -95,7 +95,7 @@ pub fn run_seed(seed: u64, copies: usize, trace: bool) -> Report {
     let mut world = None;
     let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
         let world = world.insert(random::new_world(seed, copies, trace));
-        random::run(world);
+        random::run(world, seed);
         report.counters = world.counters();
         report.fewest_cranks = Some(report.counters.get("cranks"));
     }));

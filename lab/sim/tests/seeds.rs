@@ -1,7 +1,8 @@
 //! Fixed seeds of the random simulation. They have a process of their own, since the watchdog counts all its memory.
 
 use vatkeep_sim::{
-    FIRST_CRAMPED_SEED, FIRST_HASTY_SEED, FIRST_SEED_WITH_CORES, FIRST_WIDE_SEED, run_seed, run_seeds,
+    FIRST_CRAMPED_SEED, FIRST_HASTY_SEED, FIRST_PACED_SEED, FIRST_SEED_WITH_BATCHES, FIRST_SEED_WITH_CORES,
+    FIRST_WIDE_SEED, run_seed, run_seeds,
 };
 
 #[test]
@@ -95,6 +96,16 @@ fn seeds_in_which_copies_are_voted_out_and_taken_back_lose_nothing() {
 }
 
 #[test]
+fn seeds_whose_kernels_space_their_groups_keep_every_promise_and_empty_their_outboxes() {
+    for copies in [1, 3] {
+        let report = run_seeds(FIRST_PACED_SEED..FIRST_PACED_SEED + 20, copies, 2, 1);
+
+        assert_eq!(report.failures, []);
+        assert!(report.counters.get("groups of a crowded kernel") > 1000);
+    }
+}
+
+#[test]
 fn the_first_seeds_with_two_copies_lose_nothing() {
     assert_copies_lose_nothing(2, 40);
 }
@@ -145,6 +156,16 @@ fn seeds_whose_cranks_pass_their_rounds_budget_of_bytes_keep_every_promise() {
 }
 
 #[test]
+fn seeds_whose_clients_calls_are_joined_into_batches_keep_every_promise() {
+    for (copies, seeds) in [(1, 40), (3, 10)] {
+        let report = run_seeds(FIRST_SEED_WITH_BATCHES..FIRST_SEED_WITH_BATCHES + seeds, copies, 2, 1);
+
+        assert_eq!(report.failures, []);
+        assert!(report.counters.get("calls joined into batches") > 50 * seeds);
+    }
+}
+
+#[test]
 fn seeds_in_which_a_clients_call_passes_on_a_refusal_keep_every_promise() {
     for (seed, copies) in [(2_040_000_253, 1), (3_011_000_187, 1), (3_013_001_214, 3)] {
         assert_eq!(run_seeds(seed..seed + 1, copies, 1, 1).failures, []);
@@ -167,7 +188,7 @@ fn seeds_with_the_slowest_disk_settle_in_time() {
 }
 
 /// The expected failures among those seeds. Each ends in the known issue below.
-const SHEDDING: [u64; 1] = [8413];
+const SHEDDING: [u64; 1] = [1459];
 
 /// A change to the kernel moves this fault from seed to seed, so it tries several that have the slowest of every setting.
 #[test]
@@ -185,4 +206,10 @@ fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
 #[test]
 fn a_seed_in_which_an_import_loses_its_answer_leaves_no_url() {
     assert_eq!(run_seeds(2_700_001_295..2_700_001_296, 1, 1, 1).failures, []);
+}
+
+#[test]
+#[should_panic = "was rejected as PeerRestarted"]
+fn known_issue_a_call_that_never_ran_is_in_doubt() {
+    assert_eq!(run_seeds(6_100_004_547..6_100_004_548, 1, 1, 1).failures, []);
 }

@@ -4,7 +4,7 @@
 //! has dropped that. So the escrow knows whether it is in force.
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement::{DeskCalls, Outcome, earlier_deal_name, escrow::Evidence};
+use vatkeep_settlement::{DeskCalls, Outcome, Sketch, earlier_deal_name, escrow::Evidence};
 
 use crate::{Arbiter, Buyer, Deal, Seller, check_is_dropped};
 
@@ -23,7 +23,25 @@ pub struct Deed {
     submitted: Option<Time>,
 }
 
+/// What a deed needs of a deal's row.
+#[record]
+struct SketchedDeal {
+    deal: Deal,
+    #[serde(default)]
+    attempt: u64,
+}
+
 impl Deed {
+    /// `None` if the party had been displaced.
+    fn from_sketch(arbiter: Ref<Arbiter>, sketch: &Sketch) -> Option<Self> {
+        let buyer = sketch.object(arbiter).map(|it: Buyer| (it.id, it.attempt, true));
+        let (id, attempt, is_buyer) =
+            buyer.or_else(|| sketch.object(arbiter).map(|it: Seller| (it.id, it.attempt, false)))?;
+        let Deal { settlement, expires, .. } =
+            sketch.row(arbiter).filter(|it: &SketchedDeal| it.attempt == attempt)?.deal;
+        Some(Self { id, settlement, expires, attempt, is_buyer, submitted: None })
+    }
+
     /// The buyer's and the seller's.
     pub async fn draw(arbiter: Ref<Arbiter>, id: &str, deal: &Deal, attempt: u64) -> [Self; 2] {
         let (id, settlement, mut submitted) = (id.to_owned(), deal.settlement.clone(), None);
@@ -50,6 +68,12 @@ impl Reviver {
 
     pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref>> {
         vatkeep_sdk::check_is_kernel()?;
+        tail!(Self::look(this, deed, 0))
+    }
+
+    pub async fn revive_sketch(this: Ref<Self>, sketch: Sketch) -> Result<Option<Ref>> {
+        vatkeep_sdk::check_is_kernel()?;
+        let Some(deed) = this.read(|it| Deed::from_sketch(it.arbiter, &sketch)) else { return Ok(None) };
         tail!(Self::look(this, deed, 0))
     }
 

@@ -1,11 +1,12 @@
 use std::time::Duration;
 
 use vatkeep_arbiter::*;
+use vatkeep_sandbox::{Compiler, Sandbox};
 use vatkeep_settlement::{
     Accounts, Directory, Escrow, EscrowCalls, Ledger, LedgerCalls, Leg, Outcome, Settlement, Terms,
     directory, escrow, ledger,
 };
-use vatkeep_testkit::{Kernel, Limits, Remote, World};
+use vatkeep_testkit::{Kernel, Limits, Program, Remote, World};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -21,6 +22,10 @@ struct Sale<'w> {
 
 impl<'w> Sale<'w> {
     fn open(world: &'w World) -> Self {
+        Self::open_with(world, run)
+    }
+
+    fn open_with(world: &'w World, arbiter: impl Program) -> Self {
         let kernels @ [court, east, west] = world.kernels();
         let banks = [(east, 500), (west, 0)].map(|(kernel, balance)| {
             let bank = world.deploy::<Ledger>(kernel, "ledger", ledger::run, ());
@@ -28,7 +33,7 @@ impl<'w> Sale<'w> {
             bank
         });
         let escrow = world.deploy::<Escrow>(east, "escrow", escrow::run, ());
-        let arbiter = world.deploy::<Arbiter>(court, "arbiter", run, (escrow.desk().wait().unwrap(),));
+        let arbiter = world.deploy::<Arbiter>(court, "arbiter", arbiter, (escrow.desk().wait().unwrap(),));
         let leg = |bank: Remote<Ledger>, name, amount| {
             let terms = Terms { debit: Accounts::range(1, 1), credit: None, limit: 500 };
             let mandate = bank.mandate("escrow", terms).wait().unwrap();
@@ -554,6 +559,25 @@ impl Sale<'_> {
         self.arbiter.connect(self.escrow.desk().wait().unwrap()).wait().unwrap();
         world.advance(Duration::from_secs(60));
     }
+}
+
+#[test]
+fn the_pinned_parties_of_an_arbiter_of_0_7_come_back_at_its_upgrade() {
+    let compiler = Compiler::new(None).unwrap();
+    let world = World::new().with_vm(move || Box::new(Sandbox::new(compiler.clone())));
+    let sale = Sale::open_with(&world, &include_bytes!("0.7.0/arbiter.wasm")[..]);
+    let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+    let legs = vec![Leg::new(teller("east"), 1, -50), Leg::new(teller("west"), 1, 50)];
+    let backup = world.backup(sale.kernels[0]);
+    let [bell, lamp] = ["bell", "lamp"].map(|id| sale.arbiter.open(id, legs.clone()).wait().unwrap());
+    let (buyer, seller) = (world.remote(bell.buyer).pin(), world.remote(lamp.seller).pin());
+    world.advance(DAY);
+    sale.restore_arbiter(&world, &backup);
+    world.upgrade(sale.kernels[0], "arbiter", run, ()).unwrap();
+    world.advance(Duration::from_secs(60));
+    buyer.release().wait().unwrap();
+    seller.refund().wait().unwrap();
+    assert_eq!(sale.spendable(), [250, 50]);
 }
 
 #[test]

@@ -6,6 +6,8 @@
 
 use vatkeep_sdk::{
     Cancelled, Object, Restart,
+    abi::Value,
+    cbor,
     prelude::*,
     serde::{Deserialize, Serialize, de::DeserializeOwned},
 };
@@ -17,6 +19,8 @@ const LINGER: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(250);
 /// A trap that comes this long after the last counts as a first.
 const CALM: Duration = Duration::from_secs(3600);
+
+const LACKS_LOG: &str = "the vat cannot tell whether this was revoked, since it lacks the log of that time";
 
 const STALE: Alarm = Alarm::new(
     "cannot_follow",
@@ -113,6 +117,15 @@ pub struct Deed {
     /// What a bank has given, if it is no reader.
     #[serde(default, skip_serializing_if = "Option::is_none", rename = "gift")]
     pub(crate) gift: Option<crate::bank::Gift>,
+}
+
+/// What it keeps in place of that while the vat runs version 0.7: a part of the settlement vats' `Sketch`.
+#[record]
+#[derive(Clone)]
+pub struct Sketch {
+    class: u32,
+    record: Bytes,
+    was_log_skipped: bool,
 }
 
 #[record]
@@ -301,14 +314,22 @@ pub(crate) async fn rest<C: Companion>(this: Ref<C>, round: u64, reading: Readin
     }
 }
 
-async fn await_reading<C: Companion>(this: Ref<C>) -> Result<bool> {
-    let is_whole = this.update(|it| {
+/// For one who has other things to wait for, before [`catch_up_by`].
+pub(crate) fn ask_for_reading<C: Companion>(this: Ref<C>) -> Promise<bool> {
+    this.update(|it| {
         let place = it.place_mut();
         place.bell.ring();
         place.waiting.take_if(|(promise, _)| promise.settled().is_some());
         place.waiting.get_or_insert_with(|| Promise::open_for(PATIENCE)).0
-    });
-    let is_whole = is_whole.await.map_err(|error| match error.code() {
+    })
+}
+
+async fn await_reading<C: Companion>(this: Ref<C>) -> Result<bool> {
+    hear_reading(this, ask_for_reading(this)).await
+}
+
+async fn hear_reading<C: Companion>(this: Ref<C>, reading: Promise<bool>) -> Result<bool> {
+    let is_whole = reading.await.map_err(|error| match error.code() {
         Some(Code::Overdue) => for_now("unavailable", "the vat is still reading older payments"),
         _ => for_now("unavailable", error.message()),
     })?;
@@ -317,7 +338,12 @@ async fn await_reading<C: Companion>(this: Ref<C>) -> Result<bool> {
 
 /// Waits until it has every row and note that its party has now. It fails if the party may lack some.
 pub(crate) async fn catch_up<C: Companion>(this: Ref<C>) -> Result<()> {
-    match await_reading(this).await? {
+    catch_up_by(this, ask_for_reading(this)).await
+}
+
+/// The same, as of when that reading was asked for.
+pub(crate) async fn catch_up_by<C: Companion>(this: Ref<C>, reading: Promise<bool>) -> Result<()> {
+    match hear_reading(this, reading).await? {
         true => Ok(()),
         false => Err(for_now("unavailable", "the kernel was restored, and has yet to recover its payments")),
     }
@@ -371,15 +397,36 @@ pub(crate) async fn draw_deed<C: Companion, T: Object>(
     given: Ref<T>,
     id_of: fn(&T) -> u64,
 ) -> bool {
-    let has_read = await_reading(this).await.is_ok();
-    let Some(era) = this.read(|it| it.place().eras.last().copied()).filter(|_| has_read) else {
-        sleep(if has_read { PATIENCE } else { RETRY }).await;
-        return !given.is_own();
-    };
+    let Some(era) = present_era(this).await else { return !given.is_own() };
     if given.is_own() && Ref::deed::<Deed>(given).is_none() {
         Ref::give_deed(given, &Deed { reader: given.read(id_of), era: Some(era), gift: None });
     }
     true
+}
+
+/// `None`, after a pause, while the party has none.
+async fn present_era<C: Companion>(this: Ref<C>) -> Option<u64> {
+    let has_read = await_reading(this).await.is_ok();
+    let era = this.read(|it| it.place().eras.last().copied()).filter(|_| has_read);
+    if era.is_none() {
+        sleep(if has_read { PATIENCE } else { RETRY }).await;
+    }
+    era
+}
+
+/// For the kernel's `revive_sketch`: the deed to [`revive`]. `None`, after a pause, while the party has no era.
+pub(crate) async fn redraw<C: Companion, T: Object + DeserializeOwned>(
+    this: Ref<C>,
+    sketch: &Sketch,
+    id_of: fn(&T) -> u64,
+) -> Result<Option<Deed>> {
+    ensure!(!sketch.was_log_skipped, "{LACKS_LOG}");
+    let reader = this.read(|_| {
+        let record = Value { body: &sketch.record, refs: &cbor::encode(&this).refs };
+        cbor::decode(record).ok().as_ref().map(id_of).filter(|_| sketch.class == T::CLASS)
+    });
+    let reader = reader.ok_or("the vat cannot make such an object again")?;
+    Ok(present_era(this).await.map(|era| Deed { reader, era: Some(era), gift: None }))
 }
 
 /// Revokes a reader, by the note that has its ID.
@@ -412,8 +459,7 @@ pub(crate) async fn revive<C: Companion, T: Object>(
         return Some(Ok(None));
     }
     if !this.read(|it| deed.era.is_some_and(|era| it.place().eras.contains(&era))) {
-        let why = "the vat cannot tell whether this was revoked, since it lacks the log of that time";
-        return Some(Err(why.into()));
+        return Some(Err(LACKS_LOG.into()));
     }
     Some(Ok(Some(make())))
 }

@@ -11,6 +11,7 @@ mod messages;
 mod parts;
 pub mod screen;
 mod shelf;
+mod spacing;
 
 pub use bank::{
     Alias, Bank, BankCalls, BankReader, BankReaderCalls, Hubs, Line, Notice, NoticePage, Order, Payee,

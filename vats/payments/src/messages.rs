@@ -82,11 +82,30 @@ impl End {
 /// What a bank has said to a list of its aliases.
 #[record]
 pub enum Resolved {
-    /// The account of each that it has, if any name that was given matches, and how many milliseconds it took.
-    Accounts(Vec<Option<u64>>, u64),
+    /// A packed list of what it has [`Found`], and how many milliseconds it took.
+    Accounts(Bytes, u64),
     Failed(Error),
     /// Each is to be looked up by itself.
     Alone,
+}
+
+/// What a bank says of one alias in a list.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub enum Found {
+    /// Any name that was given matches.
+    Account(u64),
+    NoAlias,
+    /// As in [`Checked`].
+    Another(Likeness, Option<String>),
+    /// It is to be looked up by itself.
+    Unsaid,
+}
+
+impl Found {
+    /// Another bank has packed it, so it may be anything. What is left out is unsaid.
+    pub fn read(list: &[u8]) -> Vec<Self> {
+        postcard::from_bytes(list).unwrap_or_default()
+    }
 }
 
 /// A payment that has yet to end, as an escrow or a ledger lists it.

@@ -153,6 +153,12 @@ impl Id {
         (bytes[6] >> 4 == 7 && bytes[8] >> 6 == 2 && date >= EARLIEST_DATE).then_some(date)
     }
 
+    /// The date of a request's own ID, if this is `request~BANK~` and that. Only its payer's bank refuses it for its age.
+    pub(crate) fn date_as_request(&self) -> Option<Time> {
+        let Self::Text(text) = self else { return None };
+        Self::of(text.strip_prefix("request~")?.split_once('~')?.1).date()
+    }
+
     /// A file's ID and a place in it, if this has the form of an item's.
     pub(crate) fn as_item(&self) -> Option<(&str, u32)> {
         let Self::Text(text) = self else { return None };

@@ -15,6 +15,7 @@ pub mod resync;
 mod retention;
 mod runs;
 mod scope;
+mod sketch;
 pub mod wire;
 mod words;
 
@@ -36,6 +37,7 @@ pub use ledger::{
 };
 pub use party::{Awaited, Notes, Party, Recovery};
 pub use scope::Accounts;
+pub use sketch::Sketch;
 use vatkeep_sdk::prelude::*;
 pub use wire::Side;
 

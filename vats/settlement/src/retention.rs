@@ -54,15 +54,18 @@ impl Retention {
         }
     }
 
-    /// Whether the ID's keys may go. If so it is refused from now on.
-    pub fn forget(&mut self, id: &Id, horizon: Time) -> bool {
-        let date = id.date().filter(|date| *date <= horizon);
-        date.inspect(|date| self.floor = self.floor.max(*date)).is_some()
+    /// Whether the keys of an ID with this date may go. If so it is refused from now on.
+    pub fn forget(&mut self, date: Option<Time>, horizon: Time) -> bool {
+        date.filter(|date| *date <= horizon).inspect(|date| self.floor = self.floor.max(*date)).is_some()
+    }
+
+    pub fn may_have_forgotten(&self, date: Option<Time>) -> bool {
+        date.is_some_and(|date| date <= self.floor)
     }
 
     /// For an ID that has no key.
     pub fn check(&self, id: &Id) -> Result<(), Reason> {
-        if self.floor > Time(0) && id.date().is_some_and(|date| date <= self.floor) {
+        if self.floor > Time(0) && self.may_have_forgotten(id.date()) {
             let text =
                 format!("`{id}` is dated before IDs that have been forgotten, so it may have been paid");
             return Err(Reason::new(Cause::TooOld, text));

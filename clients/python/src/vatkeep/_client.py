@@ -9,7 +9,8 @@ import math
 import random
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from enum import Enum
 from typing import Any, Final
 from urllib.parse import quote, urlencode
@@ -17,6 +18,7 @@ from urllib.parse import quote, urlencode
 from ._ages import Doubts, new_key
 from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
 from ._pace import Holding, Room
+from ._stream import PORTION_BYTES, try_all
 from ._threads import PerProcess
 from ._transport import LARGE_BODY_S, SMALL_BODY_BYTES, Transport
 from ._values import REFS_PATH, Ref, dumps
@@ -35,6 +37,7 @@ _LAST_BACKOFF_S = 0.2
 _LAST_BUSY_BACKOFF_S = 5.0
 # Processes that are forked in C would all draw the same numbers from the usual one.
 _JITTER = random.SystemRandom()
+_REPEATS_AT_ONCE = 64
 _MAX_REQUEST_BYTES = 4 << 20
 # A delivery that fails with one of these changed nothing, but a proxy may have made an earlier one.
 _TURNED_AWAY_NOW: Final = ("NotLeader", "Unavailable", "UrlRevoked")
@@ -101,6 +104,70 @@ class Client:
         key = new_key() if key is None else key
         call = {"method": method, "body": dumps(args), "is_given": is_given, "is_aged": not repeatable}
         return self._request("POST", target, key=key, wait=True, **call)
+
+    def call_all(self, target: Ref, method: str, calls: Iterable[Sequence[object]], /) -> list[Any]:
+        """Makes a `repeatable` call with each list of arguments, thousands at a time and in any order.
+
+        Returns each one's result, or the `Error` that `call` would have raised. Each is tried first over a
+        stream. If that gives no result, it is repeated by itself under the same key, for up to `timeout_s`.
+        Once so long passes with no outcome, no more are repeated. If none had one, the rest are not sent.
+        """
+        results: list[Any] = []
+        tried: dict[int, tuple[str, bytes]] = {}
+        long: list[int] = []
+        heard, is_late = 0.0, False
+        parent = self._traceparent() if self._traceparent else None
+        head = dumps({"op": "call", "ref": target.token, "method": method, "traceparent": parent})[:-1]
+
+        def lines() -> Iterator[tuple[int, bytes]]:
+            for number, args in enumerate(calls):
+                try:
+                    key, body = tried[number] = new_key(), dumps(args)
+                except (TypeError, ValueError) as error:
+                    results.append(_unanswered("BadRequest", str(error), None, False))
+                    continue
+                results.append(PENDING)
+                if len(body) > PORTION_BYTES:
+                    long.append(number)
+                else:
+                    yield number, b'%b,"id":%d,"key":"%b","args":%b}\n' % (head, number, key.encode(), body)
+
+        def repeat(number: int) -> None:
+            nonlocal heard, is_late
+            (key, body), was_sent = tried[number], number not in long
+            if is_late:
+                results[number] = _unanswered("TimedOut", why, key, was_sent)
+                return
+            call = {"method": method, "body": body, "is_given": was_sent}
+            try:
+                results[number] = self._request("POST", target, key=key, wait=True, **call)
+            except Error as error:
+                results[number] = error
+            if not isinstance(results[number], Refused | OutcomeUnknown):
+                heard = time.monotonic()
+            elif self.timeout_s is not None and time.monotonic() - heard >= self.timeout_s:
+                is_late = True
+
+        unsent = lines()
+        why = f"no call of its list had an outcome within {self.timeout_s} s"
+        with ThreadPoolExecutor(_REPEATS_AT_ONCE) as threads:
+            while True:
+                with self._transport.own_link() as link:
+                    failed = try_all(link, unsent, results)
+                if not failed and not long:
+                    return results
+                heard, is_late = time.monotonic(), False
+                list(threads.map(repeat, [*failed, *long]))
+                if (
+                    is_late
+                    and failed
+                    and all(isinstance(results[it], Refused | OutcomeUnknown) for it in failed)
+                ):
+                    list(unsent)
+                    return [
+                        _unanswered("TimedOut", why, None, False) if it is PENDING else it for it in results
+                    ]
+                long.clear()
 
     def read(self, target: Ref, method: str, /, *args: object) -> Any:
         """Calls a method that changes nothing, with no key, so that the kernel stores nothing for it.

@@ -18,8 +18,8 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from http.client import HTTPConnection, HTTPException
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
@@ -139,6 +139,15 @@ class _Link(HTTPConnection):
         except OSError:
             self.close()
             raise
+
+    def ask_for_stream(self, timeout_s: float) -> None:
+        self.timeout = timeout_s
+        self.connect()
+        self.sock.settimeout(timeout_s)
+        relay = {"Vatkeep-Relay": "1"} if self.is_relayed else {}
+        upgrade = {"Connection": "upgrade", "Upgrade": "vatkeep-stream/1"}
+        headers = {**upgrade, **relay, "Vatkeep-Copies": self._kernel or "*"}
+        self.request("GET", "/v1/stream", None, headers)
 
     def exchange(
         self,
@@ -283,6 +292,21 @@ class Transport:
                 self._was_answered = True
                 self._idle.append((time.monotonic(), link))
         return answer
+
+    @contextmanager
+    def own_link(self) -> Iterator[_Link]:
+        """A new connection to the current copy, which is broken off if another takes over."""
+        self._outlive_threads()
+        self._trust(self._current)
+        with self._changed:
+            self._post_standbys()
+            self._busy.add(link := self._link(self._current, self._is_relayed))
+        try:
+            yield link
+        finally:
+            with self._changed:
+                self._busy.discard(link)
+            link.close()
 
     def ping(self, timeout_s: float) -> None:
         self.exchange("GET", _LEADER_PATH, None, timeout_s)

@@ -10,6 +10,7 @@ from typing import Any
 
 REFS_PATH = "/v1/refs/"
 _URL = re.compile(rf"(?:.*{REFS_PATH})?([0-9a-fA-F]{{32}})")
+_SIMPLE = (str, int)
 _SPECIAL = re.compile(r"\$+(?:ref|bytes|map|float)")
 
 
@@ -41,10 +42,13 @@ def dumps(value: object) -> bytes:
 
 
 def loads(text: bytes) -> Any:
-    return json.loads(text, object_hook=_rich)
+    # Most texts have no special key, however it is escaped.
+    return json.loads(text, object_hook=_rich if b"$" in text or b"\\u0024" in text else None)
 
 
 def _plain(value: object) -> object:
+    if isinstance(value, _SIMPLE):
+        return value
     if isinstance(value, Ref):
         return {"$ref": value.token}
     if isinstance(value, bytes | bytearray):
@@ -63,7 +67,7 @@ def _plain(value: object) -> object:
 
 
 def _is_special(key: str) -> bool:
-    return _SPECIAL.fullmatch(key) is not None
+    return key.startswith("$") and _SPECIAL.fullmatch(key) is not None
 
 
 def _rich(value: dict[str, Any]) -> object:

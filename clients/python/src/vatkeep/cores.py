@@ -56,6 +56,7 @@ class CorePage(_CorePage, total=False):
     """With `last_shared`, the bank has been restored: answer again each offer that has no end."""
 
     last_shared: int
+    own_name: str
 
 
 class _Verdict(TypedDict):

@@ -1,10 +1,11 @@
 """Typed methods for the shipped bank, hub and screen. Times are milliseconds since the Unix epoch."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal, TypedDict, cast
 
 from ._client import Client
+from ._errors import Error
 from ._values import Ref
 from .settlement import Accounts, Entry, Party
 
@@ -238,6 +239,10 @@ class Bank:
     def pay(self, order: Order) -> Payment:
         """Save its ID first: to repeat an order under its ID never pays twice."""
         return cast(Payment, self.client.call(self.ref, "pay", order, repeatable=True))
+
+    def pay_all(self, orders: Iterable[Order]) -> list[Payment | Error]:
+        """As `pay` for each, side by side and in any order. An error stands in its payment's place."""
+        return self.client.call_all(self.ref, "pay", ((order,) for order in orders))
 
     def payment(self, account: int, id: str, wait: bool = False) -> Payment | None:
         """With `wait`, it waits up to 20 s for an open one to end."""

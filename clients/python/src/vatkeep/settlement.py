@@ -2,11 +2,12 @@
 
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal, TypedDict, cast
 
 from ._client import Client
+from ._errors import Error
 from ._values import Ref
 
 # Ranges, with both ends included.
@@ -276,6 +277,10 @@ class Escrow(Recovering):
     def settle(self, settlement: Settlement, *, key: str | None = None) -> Status:
         """With a saved `key`, a repeat waits for the first call's answer. Without, it gets the status now."""
         return cast(Status, self.client.call(self.ref, "settle", settlement, key=key, repeatable=True))
+
+    def settle_all(self, settlements: Iterable[Settlement]) -> list[Status | Error]:
+        """As `settle` for each, side by side and in any order. An error stands in its status's place."""
+        return self.client.call_all(self.ref, "settle", ((terms,) for terms in settlements))
 
     def status(self, id: str) -> Status | None:
         return cast(Status | None, self.client.read(self.ref, "status", id))

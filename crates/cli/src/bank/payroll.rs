@@ -26,8 +26,8 @@ use crate::output::{Consent, count, printable, with_progress};
 use crate::{Exit, files};
 
 /// Rows go in lists, and so many of those are under way. More would be faster, and would keep other payments waiting longer.
-const LIST_ROWS: usize = 64;
-const LISTS_AT_ONCE: usize = 12;
+const LIST_ROWS: usize = 128;
+const LISTS_AT_ONCE: usize = 9;
 const LEAST_LISTS: usize = 2;
 /// A row that its list has not paid goes alone.
 const AT_ONCE: usize = 256;

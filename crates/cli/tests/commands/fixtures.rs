@@ -1,6 +1,7 @@
 //! Every version opens what every earlier one stored. `scripts/make-fixture` wrote these networks.
 
 mod features;
+mod hubs;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -477,7 +478,8 @@ fn format_of(network: &Network, slot: vatkeep_local::Slot) -> u8 {
 
 #[tokio::test]
 async fn a_store_is_closed_to_earlier_programs_once_every_copy_has_been_seen_on_this_one() {
-    for (copies, archive) in archives().into_iter().filter(|(_, archive)| !is_before(archive, "0.6")) {
+    let has_format_3 = |archive: &Path| !is_before(archive, "0.6") && is_before(archive, "0.8");
+    for (copies, archive) in archives().into_iter().filter(|(_, archive)| has_format_3(archive)) {
         let (network, _scratch) = unpack_network(&archive, Options { copies, ..World::options() });
         put_in_place(&network, 1);
         let slots = Vec::from_iter(network.slots().into_iter().filter(|slot| slot.kernel == 1));

@@ -184,8 +184,17 @@ async fn each_message_moves_money_once_and_says_only_what_is_so() {
         );
         let (_, answers) = south.ask("/messages", Some(&both), SECRET).await;
         assert_eq!(Vec::from_iter(answers.split("status=\"").skip(1).map(|it| &it[..3])), ["422", "200"]);
+        key
     };
-    assert_eq!(tokio::join!(north.post(&second), decline).0, "200 RJCT AC04");
+    let (status, key) = tokio::join!(north.post(&second), decline);
+    assert_eq!(status, "200 RJCT AC04");
+    // A verdict that comes after the end is told that end's own reason, however it names its offer.
+    while !south.next("released").await.contains(&key) {}
+    assert_eq!(
+        gist(&south.ask(&format!("/messages?key={key}"), Some(VERDICT), SECRET).await),
+        "200 RJCT AC04"
+    );
+    assert_eq!(south.post(&VERDICT.replace("rent-1", "rent-2")).await, "200 RJCT AC04");
     assert_eq!(north.post(&second).await, "200 RJCT AC04");
     assert_eq!(south.post(&RETURN.replace("rent-1", "rent-2")).await, "422 NOOR");
 
@@ -215,6 +224,9 @@ async fn each_message_moves_money_once_and_says_only_what_is_so() {
     let long = north.pay_plainly("long", 1, json!({"payer": holder(&"A".repeat(141)), "payee": holder("B")}));
     let refused = async {
         assert_eq!(west.post(PAYMENT).await, "200 RJCT AGNT");
+        let through_south = "<InstdAgt><FinInstnId><BICFI>SOUTFRPP</BICFI></FinInstnId></InstdAgt></GrpHdr>";
+        let for_west = PAYMENT.replace("SOUTFRPPXXX", "WESTIE2D").replace("rent-1", "rent-3");
+        assert_eq!(north.post(&for_west.replace("</GrpHdr>", through_south)).await, "200 RJCT AGNT");
         let (lie, long) = tokio::join!(lie, long);
         assert_eq!([&lie["code"], &long["code"]], ["AM09", "FF01"]);
         north.pay_plainly("plain", 7, json!({"payer": holder("A <B>"), "payee": holder("B")})).await

@@ -206,16 +206,7 @@ async fn a_list_that_may_lack_a_revocation_gives_nothing_back_even_to_a_later_ba
 #[tokio::test]
 async fn a_backup_from_a_boot_of_0_7_gives_back_what_was_pinned_since_the_upgrade() {
     let bank = Bank::new().await;
-    until_listed(&bank.at, "listed").await;
-    let (own, list) = (bank.network.slots()[0], bank.at.0.join("urls.revoked"));
-    bank.network.kill(own);
-    // That release lists a boot, and does not say in which file.
-    let lines = fs::read_to_string(&list).unwrap();
-    assert!(lines.contains(r#"{"listed":"#) && lines.contains(r#"{"led":"#), "{lines}");
-    let kept = lines.split_inclusive('\n').filter(|line| !line.starts_with(r#"{"led":"#));
-    fs::write(&list, String::from_iter(kept)).unwrap();
-    bank.network.start(own).unwrap();
-    bank.at.until("status", "incarnation").await;
+    bank.upgrade_from_0_7().await;
     let (teller, revoked) = (bank.teller(1).await, bank.teller(1).await);
     bank.at.ok(format_args!("url revoke {revoked} --yes")).await;
 
@@ -247,6 +238,64 @@ async fn a_boot_of_0_7_that_came_after_a_pin_may_have_taken_it_back() {
     bank.at.ok("url keep --yes").await;
     assert_eq!(bank.lost().await, [id(&teller)]);
     bank.assert_ended(&teller, "UnknownUrl").await;
+}
+
+impl Bank {
+    /// Restores `saved`, and withdraws this operator there. It then stops, and leaves in its list only what release 0.7 would
+    /// have, if it had lost that line: both boots are listed, and neither says in which file.
+    async fn withdraw_under_0_7(&self, name: &str, had_missed_the_pins: bool) {
+        let list = self.at.0.join("urls.revoked");
+        let boots = || {
+            let lines = fs::read_to_string(&list).unwrap();
+            Vec::from_iter(lines.lines().filter(|line| line.starts_with(r#"{"listed":"#)).map(str::to_owned))
+        };
+        eventually("it had listed its boots", async || boots().len() == 2).await;
+        let before = fs::read_to_string(&list).unwrap();
+        self.restore("saved").await;
+        eventually("it had listed its boot", async || boots().len() == 3).await;
+        self.at.ok("url keep --yes").await;
+        self.at.ok(format_args!("operator withdraw {name} --yes")).await;
+        self.network.kill(self.network.slots()[0]);
+        let (last, first) = (boots().remove(2), before);
+        fs::write(&list, if had_missed_the_pins { [last, first] } else { [first, last] }.join("\n")).unwrap();
+    }
+
+    /// Makes the first boot look like one of release 0.7, and begins another.
+    async fn upgrade_from_0_7(&self) {
+        until_listed(&self.at, "listed").await;
+        let (own, list) = (self.network.slots()[0], self.at.0.join("urls.revoked"));
+        self.network.kill(own);
+        // That release lists a boot, and does not say in which file.
+        let lines = fs::read_to_string(&list).unwrap();
+        assert!(lines.contains(r#"{"listed":"#) && lines.contains(r#"{"led":"#), "{lines}");
+        let kept = lines.split_inclusive('\n').filter(|line| !line.starts_with(r#"{"led":"#));
+        fs::write(&list, String::from_iter(kept)).unwrap();
+        self.network.start(own).unwrap();
+        self.at.until("status", "incarnation").await;
+    }
+}
+
+#[tokio::test]
+async fn a_return_to_0_7_ends_only_what_was_pinned_before_it_whatever_the_backup_and_the_order_of_the_list() {
+    let run = async |backup: &str, had_missed_the_pins| {
+        let bank = Bank::new().await;
+        bank.upgrade_from_0_7().await;
+        let ada = Person::admit(&bank.shop, &bank.at, "ada", "admin", &bank.port).await;
+        let root = ada.ok("vat url escrow").await;
+        let withdrawn = bank.pinned(&format!(r#"{root} teller '"own"' [[1,1]]"#)).await;
+        bank.withdraw_under_0_7("ada", had_missed_the_pins).await;
+
+        bank.restore("saved").await;
+        bank.at.ok("url keep --yes").await;
+        bank.at.ok("backup upgraded").await;
+        let since = bank.teller(1).await;
+        bank.restore(backup).await;
+        bank.at.run("url keep --yes").await;
+        bank.until_answered().await;
+        eventually("it paid", async || pays(&bank.at, &since).await).await;
+        assert!(!pays(&bank.at, &withdrawn).await, "a withdrawn teller has paid");
+    };
+    tokio::join!(run("saved", true), run("saved", false), run("upgraded", false));
 }
 
 #[tokio::test]

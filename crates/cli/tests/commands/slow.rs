@@ -148,3 +148,18 @@ async fn a_timeout_is_blamed_on_the_ledger_that_is_away_and_an_open_payment_only
     let end = steps.iter().find(|it| it.ledger == "a" && it.step == "end").unwrap();
     assert!(end.began_ms >= 2000, "{steps:?}");
 }
+
+#[tokio::test]
+async fn a_payment_with_no_outcome_yet_is_found_by_its_payer() {
+    let world = World::new().await;
+    let hub = world.at(0);
+    world.network.kill(2);
+    let mut terms = world.terms("rent", 5);
+    (terms["timeout_ms"], terms["id_per_payer"]) = (3_600_000.into(), true.into());
+    let (client, escrow) = (world.network.client(0), world.example.escrow);
+    tokio::spawn(async move { client.call::<Value>(escrow, "settle", &(terms,)).await });
+
+    hub.until("why rent", "has been open").await;
+    let said = hub.ok("why rent --payer a:1").await;
+    assert!(said.starts_with("A call with rent"), "{said}");
+}

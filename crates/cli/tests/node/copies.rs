@@ -123,3 +123,18 @@ async fn one_of_three_copies_refuses_to_run_alone() {
     let message = refusal(&bank.dir(1)).await;
     assert!(message.contains("copies"), "{message}");
 }
+
+#[tokio::test]
+async fn a_line_that_one_quiet_copy_adds_to_its_revocations_reaches_the_others() {
+    let bank = bank().await;
+    let leader = whole(&bank, 0).await;
+    let list = |copy: usize| bank.network.dir(Slot { kernel: 0, copy: copy % 3 }).join("urls.revoked");
+    // By then they have stopped asking each other.
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
+    let line = "\n{\"lowered\":[\"some key\",7]}";
+    let mut file = fs::File::options().append(true).open(list(leader.copy + 1)).unwrap();
+    std::io::Write::write_all(&mut file, line.as_bytes()).unwrap();
+    for copy in 0..3 {
+        until(async || fs::read_to_string(list(copy)).unwrap(), |text| text.contains(line)).await;
+    }
+}

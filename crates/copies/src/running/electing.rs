@@ -12,7 +12,7 @@ use vatkeep_store::Position;
 
 use super::{HEARTBEAT_TICKS, LEASE_TICKS, Running};
 use crate::{
-    core::{BEATS_PER_TICK, Context},
+    core::{BEATS_PER_TICK, Context, NAP_BEATS},
     internals::Internals,
     link::Link,
     measures::Patience,
@@ -77,7 +77,7 @@ impl Running {
     /// that it measures its jitter often.
     pub(super) fn may_doze(&self, context: &Context) -> bool {
         self.node.raft.leader_id != INVALID_ID
-            && self.watch.pulse.unheard_beats == 0
+            && self.watch.pulse.unheard_beats < NAP_BEATS
             && context.beat + context.beats_to_tick() <= self.watch.heard_at_beat + LEAST_BEATS
             && self.jitter.us < context.beat_us()
     }
@@ -225,7 +225,8 @@ impl Running {
         let watch = &mut self.watch;
         let silent_beats = context.beat - std::mem::replace(&mut watch.heard_at_beat, context.beat);
         if watch.pulse.is_promised && silent_beats < MOST_BEATS {
-            watch.silences.learn(silent_beats);
+            // A nap may touch one beat more than it lasts.
+            watch.silences.learn(if silent_beats > NAP_BEATS + 1 { silent_beats } else { 0 });
             // Or the patience would fade while such stalls went on.
             self.forbearance.learn(if silent_beats > MOST_PROMISED_BEATS { silent_beats } else { 0 });
         }
@@ -238,11 +239,13 @@ impl Running {
             return;
         }
         // It had nothing to answer for as long as nothing came.
-        let silent_beats = (context.beat - self.watch.heard_at_beat).saturating_sub(1);
+        let silent_beats = (context.beat - self.watch.heard_at_beat).saturating_sub(NAP_BEATS);
         self.watch.unheard_since_beat = context.beat.min(self.watch.unheard_since_beat + silent_beats);
         self.hear_from_leader(context, from, pulse.term);
         let before = std::mem::replace(&mut self.watch.pulse, pulse);
-        if pulse.unheard_beats > 0 {
+        if self.links[&from].reported_at_tick < context.tick {
+            self.report_to(context, from);
+        } else if pulse.unheard_beats > 0 {
             self.send(context, from, Body::Echo);
         }
         if pulse.unheard_beats <= before.unheard_beats || !before.is_promised {

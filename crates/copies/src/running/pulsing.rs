@@ -1,9 +1,11 @@
-//! A busy leader's pulse: its promise to send each follower something at every beat, so that a short silence means
-//! something. Entries keep the promise as well as pulses do, and a kernel with little to do makes none.
+//! A busy leader's pulse: its promise to send each follower something at least every other beat, so that a short silence
+//! means something. Entries keep the promise as well as pulses do, and a kernel with little to do makes none.
+//!
+//! A leader with nothing in hand naps through the beat between. Its pulse then always asks for an answer.
 
 use super::Running;
 use crate::{
-    core::Context,
+    core::{Context, NAP_BEATS},
     link::Link,
     message::{Body, Pulse},
 };
@@ -18,6 +20,7 @@ pub(super) struct Traffic {
     busy_ticks: u32,
     /// Pulses outlast the promise by a few ticks, to take it back.
     pulsing_ticks: u32,
+    pub is_napping: bool,
 }
 
 impl Running {
@@ -59,12 +62,26 @@ impl Running {
         heard_at_beat.map_or(0, |beat| (context.beat - beat).saturating_sub(1))
     }
 
+    fn may_nap(&self, context: &Context) -> bool {
+        let raft = &self.node.raft;
+        self.is_pulsing()
+            && context.beat.is_multiple_of(NAP_BEATS)
+            && raft.raft_log.committed == raft.raft_log.last_index()
+            && self.unsynced.is_empty()
+            && !self.sparing.has_many_rounds()
+            && !self.health.is_watching_kernel()
+            && self.request.is_none()
+            && raft.lead_transferee.is_none()
+            && self.unheard_beats(context) < NAP_BEATS
+    }
+
     /// At each beat.
     pub(super) fn pulse(&mut self, context: &mut Context, is_tick: bool) {
+        self.traffic.is_napping = self.may_nap(context);
         if !self.is_pulsing() {
             return;
         }
-        let unheard_beats = self.unheard_beats(context);
+        let unheard_beats = self.unheard_beats(context).max(self.traffic.is_napping.into());
         let pulse =
             Pulse { term: self.node.raft.term, is_promised: self.has_steady_traffic(), unheard_beats };
         let due = self

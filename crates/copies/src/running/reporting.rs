@@ -31,6 +31,16 @@ impl Running {
         self.others(context).into_iter().for_each(|copy| self.report_to(context, copy));
     }
 
+    /// A busy leader gets its report as the answer to its next pulse, so long as those come.
+    pub(super) fn report_at_tick(&mut self, context: &mut Context) {
+        for copy in self.others(context) {
+            let is_recent = self.links.get(&copy).is_some_and(|it| context.tick <= it.reported_at_tick + 1);
+            if !(is_recent && self.has_busy_leader() && copy == self.node.raft.leader_id) {
+                self.report_to(context, copy);
+            }
+        }
+    }
+
     pub(super) fn report_to(&mut self, context: &mut Context, copy: u64) {
         let (store, raft, trouble) = (self.store(), &self.node.raft, self.trouble(context));
         let (link, members) = (self.links.get(&copy), self.history.possible());
@@ -96,6 +106,7 @@ impl Running {
             arrival: self.receiving.arrival().filter(|it| it.lineage == self.lineage).cloned(),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
+        self.links.entry(copy).and_modify(|link| link.reported_at_tick = context.tick);
     }
 
     pub(super) fn redial_the_silent(&self, context: &mut Context) {

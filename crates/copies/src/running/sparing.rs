@@ -39,6 +39,10 @@ struct Saved {
 }
 
 impl Sparing {
+    pub fn has_many_rounds(&self) -> bool {
+        self.growth.1 >= LEAST_ROUNDS_PER_BEAT
+    }
+
     /// The copy has restarted, and will be asked afresh what it has.
     pub fn forget(&mut self, copy: u64) {
         self.saved.take_if(|saved| saved.message.to == copy);
@@ -60,7 +64,7 @@ impl Running {
         });
         copy != quickest
             && self.is_pulsing()
-            && sparing.growth.1 >= LEAST_ROUNDS_PER_BEAT
+            && sparing.has_many_rounds()
             && !is_overdue
             && log.persisted >= log.committed
             && raft.lead_transferee.is_none()

@@ -158,3 +158,44 @@ fn idle_copies_that_are_all_paused_keep_their_leader() {
         assert_eq!(world.notes, [""; 0], "seed {seed}");
     }
 }
+
+/// A record every 24 ms.
+fn trickle(world: &mut World, ms: u64) {
+    for step in 0..ms / 2 {
+        world.reading = step % 12 == 0;
+        world.run_ms(2);
+    }
+}
+
+fn light_world(seed: u64) -> World {
+    let mut world = World::with_seed(seed);
+    world.is_busy = true;
+    trickle(&mut world, 1000 + 2 * seed);
+    world
+}
+
+#[test]
+fn copies_under_light_traffic_wake_and_speak_less_than_at_every_beat() {
+    let mut world = light_world(0);
+    let before = (world.wakings, world.messages_sent, world.confirmed.len());
+    trickle(&mut world, 10_000);
+    let records = (world.confirmed.len() - before.2) as u64;
+    let (wakings, chatter) = (world.wakings - before.0, world.messages_sent - before.1 - 4 * records);
+    assert!(records > 400 && wakings <= 10 * 95 && chatter <= 10 * 320, "{records}, {wakings}, {chatter}");
+    assert_eq!(world.notes, [""; 0]);
+}
+
+#[test]
+fn a_leader_of_light_traffic_that_is_dead_cut_off_or_deaf_is_replaced_as_soon_as_a_busy_one() {
+    for seed in 0..75 {
+        let mut world = light_world(seed);
+        let (old, followers) = (world.leader(), world.followers());
+        match seed % 3 {
+            0 => world.power_off(old),
+            1 => world.isolate(old),
+            _ => world.cuts.extend(followers.map(|copy| (copy, old))),
+        }
+        let ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
+        assert!(ms <= 94, "seed {seed}: {ms} ms");
+    }
+}

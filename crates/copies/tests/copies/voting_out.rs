@@ -1,5 +1,6 @@
 //! One of three copies that is long silent is voted out, and taken back once it has caught up.
 
+use vatkeep_copies::Role;
 use vatkeep_store::SimDisk;
 
 use crate::{
@@ -108,24 +109,28 @@ fn a_disk_from_the_time_of_two_voters_does_not_go_on_without_the_third_once_that
 
 #[test]
 fn a_pledge_that_was_left_with_the_copy_that_is_voted_out_vouches_for_no_disk() {
-    let (mut world, [leader, partner, third]) = with_one_voted_out(3);
-    // It rejoins, and then hears of nothing more from the leader, so it stays a learner.
-    world.start(third);
-    world.run_until("it had rejoined", |world| world.status(leader).copies[third as usize - 1].sound);
-    world.cuts.extend([(third, leader), (partner, leader), (leader, partner)]);
-    world.stop(partner);
-    let stopped = world.machine(partner).disk.image();
-    world.cuts.clear();
-    world.isolate(third);
-    world.start(partner);
-    world.confirm_more();
-    world.power_off(leader);
-    world.swap_disk(partner, stopped);
-    world.cuts.clear();
-    world.start(partner);
-    world.run_ms(5000);
-    assert_eq!((world.voters(partner).len(), world.status(partner).waiting_for), (2, vec![leader]));
-    world.heal();
+    each_seed(8, |seed| {
+        let (mut world, [leader, partner, third]) = with_one_voted_out(seed);
+        // It rejoins, but the leader never hears of that, so it stays a learner.
+        world.start(third);
+        world.run_until("it had rejoined", |world| world.status(third).role == Role::Follower);
+        world.cuts.extend([(third, leader), (partner, leader), (leader, partner)]);
+        world.run_ms(10);
+        world.stop(partner);
+        assert!(world.notes.iter().all(|note| !note.contains("no other copy has noted this stop")));
+        let stopped = world.machine(partner).disk.image();
+        world.cuts.clear();
+        world.isolate(third);
+        world.start(partner);
+        world.confirm_more();
+        world.power_off(leader);
+        world.swap_disk(partner, stopped);
+        world.cuts.clear();
+        world.start(partner);
+        world.run_ms(5000);
+        assert_eq!((world.voters(partner).len(), world.status(partner).waiting_for), (2, vec![leader]));
+        world.heal();
+    });
 }
 
 #[test]

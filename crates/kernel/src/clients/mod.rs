@@ -12,6 +12,7 @@ mod joining;
 mod keys;
 mod lanes;
 pub(crate) mod revival;
+pub(crate) mod sketches;
 mod sources;
 pub(crate) mod spelling;
 mod traffic;
@@ -81,6 +82,10 @@ impl ClientPart {
         (self.clients.are_urls_suspended, self.clients.doubts) = (is_suspended, doubts);
     }
 
+    pub fn set_doubts_of_sketches(&mut self, doubts: Vec<u64>) {
+        self.clients.doubts_of_sketches = doubts;
+    }
+
     /// Requests have been refused before they came to the door.
     pub fn note_refusals(&mut self, now_us: u64) {
         self.clients.pressure.note_refusal(now_us);
@@ -102,6 +107,7 @@ step! {
         vat_db: crate::step::ReadOnly<'a, crate::state::VatTables> = vat_db,
         peers: &'a Peers = &kernel.peers,
         routines: &'a crate::operate::Routines = &kernel.operator.routines,
+        shipped_by_0_7: &'a [crate::state::VatId] = &kernel.operator.shipped_by_0_7,
     }
 }
 
@@ -130,6 +136,8 @@ pub(crate) struct Clients {
     pub are_urls_suspended: bool,
     /// The boots that suspended them, and have not found since that the lists were whole.
     doubts: Vec<u64>,
+    /// The numbers of those that this store has listed, or has been told of.
+    doubts_of_sketches: Vec<u64>,
     /// See [`crate::Kernel::draw_earlier_deeds`].
     pub has_drawn_deeds: std::cell::Cell<bool>,
 

@@ -17,7 +17,7 @@ use crate::{
 /// Why a URL keeps its rows: [`SHOWN`], or [`IN_USE`] and a [`MADE`] for each URL whose source it is.
 const HOLDS: u64 = 0;
 const SOURCE: u64 = 1;
-/// A row for each URL that [has had its deed listed](ClientStep::has_had).
+/// A row for each URL that has had its [deed](super::revival) listed.
 const HAD: u64 = 2;
 
 const SHOWN: u64 = 0;

@@ -43,11 +43,7 @@ impl ClientStep<'_> {
             self.clients.url_news.borrow_mut().pinned.push(UrlId::of(token));
         }
         let target = self.cancel_lease(token)?;
-        if self.deed_of(token).is_none() {
-            self.draw_deed(token);
-        } else if !self.has_had(token) {
-            self.list_deed(token);
-        }
+        self.draw_deed(token);
         Ok(target)
     }
 

@@ -54,6 +54,8 @@ pub(crate) struct Operator {
     /// Who gave the command that is running, if they said.
     acting: Option<String>,
     to_rebuild: Vec<crate::state::VatId>,
+    /// Those whose pinned objects are [sketched](crate::clients::sketches).
+    pub shipped_by_0_7: Vec<crate::state::VatId>,
     /// See [`crate::Recovery::running_0_6_modules`].
     pub runs_0_6_modules: bool,
 }
@@ -66,6 +68,7 @@ impl Operator {
             routines: Routines::default(),
             acting: None,
             to_rebuild: Vec::new(),
+            shipped_by_0_7: Vec::new(),
             runs_0_6_modules: false,
         }
     }

@@ -25,11 +25,11 @@ const REPLACED: [u8; 32] = [0xff; 32];
 const STOPPED: [u8; 32] = [0xfe; 32];
 
 const ADVICE: &str = "The kernel started on a backup or a moved store, and this vat's code, from before 0.5, cannot \
-    say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/reference/operations.md. To keep \
+    say what that has stopped. A ledger refunds payments until `reopen`. Upgrade the vat, and follow docs/reference/upgrading.md. To keep \
     its code, put it right and then run `vatkeep vat upgrade` with the module that it has.";
 pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since it is one of the shipped vats \
     from before 0.7, or its code is from before 0.5 and the kernel has begun a new incarnation. What it had begun waits. Upgrade it, and \
-    follow docs/reference/operations.md. To let any other code go on from the older state, give that command the module that it has.";
+    follow docs/reference/upgrading.md. To let any other code go on from the older state, give that command the module that it has.";
 
 pub(super) fn has(module: &[u8], text: &[u8]) -> bool {
     memchr::memmem::find(module, text).is_some()
@@ -50,6 +50,10 @@ const SHIPPED: [&str; 4] = [
 
 pub(super) fn has_sdk_of_0_7(module: &[u8]) -> bool {
     has(module, b"\x0fvatkeep_sdk_0_7")
+}
+
+pub(super) fn is_shipped_by_0_7(module: &[u8]) -> bool {
+    has_sdk_of_0_7(module) && SHIPPED.iter().any(|folder| has(module, folder.as_bytes()))
 }
 
 fn is_shipped_before_0_7(module: &[u8]) -> bool {

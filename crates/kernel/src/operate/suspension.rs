@@ -9,6 +9,8 @@ use super::Operator;
 const SUSPENDED: u8 = 4;
 /// Where it has the boots that began one, but for those that have since found the lists whole.
 const DOUBTS: u8 = 6;
+/// Where it has the doubts of [sketches](crate::clients::sketches).
+const DOUBTS_OF_SKETCHES: u8 = 7;
 
 /// What clients are told, and the alarm.
 pub const URLS_SUSPENDED: &str = "this kernel's URLs are suspended, since it was restored and cannot tell which were \
@@ -24,15 +26,34 @@ impl Operator {
         self.change_doubts(|doubts| doubts.push(boot));
     }
 
-    pub(super) fn doubts(&mut self) -> Vec<u64> {
-        let row = self.db.roster.get(&DOUBTS).map_or(&[][..], |row| row.as_chunks().0);
+    fn numbers(&mut self, key: u8) -> Vec<u64> {
+        let row = self.db.roster.get(&key).map_or(&[][..], |row| row.as_chunks().0);
         row.iter().copied().map(u64::from_be_bytes).collect()
     }
 
+    fn change_numbers(&mut self, key: u8, change: impl FnOnce(&mut Vec<u64>)) {
+        let mut numbers = self.numbers(key);
+        change(&mut numbers);
+        self.db.roster.put(key, Vec::from_iter(numbers.into_iter().flat_map(u64::to_be_bytes)).into());
+    }
+
+    pub(super) fn doubts(&mut self) -> Vec<u64> {
+        self.numbers(DOUBTS)
+    }
+
     pub(super) fn change_doubts(&mut self, change: impl FnOnce(&mut Vec<u64>)) {
-        let mut doubts = self.doubts();
-        change(&mut doubts);
-        self.db.roster.put(DOUBTS, Vec::from_iter(doubts.into_iter().flat_map(u64::to_be_bytes)).into());
+        self.change_numbers(DOUBTS, change);
+    }
+
+    pub(super) fn doubts_of_sketches(&mut self) -> Vec<u64> {
+        self.numbers(DOUBTS_OF_SKETCHES)
+    }
+
+    /// Returns whether it is new.
+    pub(super) fn add_doubt_of_sketches(&mut self, doubt: u64) -> bool {
+        let is_new = !self.doubts_of_sketches().contains(&doubt);
+        is_new.then(|| self.change_numbers(DOUBTS_OF_SKETCHES, |doubts| doubts.push(doubt)));
+        is_new
     }
 
     /// Returns whether there was one.

@@ -13,7 +13,8 @@ use crate::{
     admin::{
         AdminError, CLOSED_LOST, ENDED, ENDED_SOURCES, KEPT, Page, Paging, SETTLED, SHOWN, UrlId, UrlInfo,
     },
-    clients::{ClientStep, revival::DOUBT_OF_0_7},
+    clients::{ClientStep, revival::DOUBT_OF_0_7, sketches::Doubt},
+    history::Past,
     state::{Kind, Slot, Url},
     vats::VatStep,
 };
@@ -35,6 +36,8 @@ pub struct UrlNews {
     pub pinned: Vec<UrlId>,
     /// Sealed, for [`crate::Kernel::recall_deeds`].
     pub deeds: Vec<Vec<u8>>,
+    /// For [`crate::Kernel::recall_doubts_of_sketches`].
+    pub doubts: Vec<u64>,
     /// A vat may now be able to give a lost URL again.
     pub wants_deeds: bool,
     /// See [`SETTLED`].
@@ -69,6 +72,21 @@ impl crate::Kernel {
 
     pub(crate) fn load_suspension(&mut self) {
         self.clients.set_suspended(self.operator.has_suspended_urls(), self.operator.doubts());
+        self.clients.set_doubts_of_sketches(self.operator.doubts_of_sketches());
+    }
+
+    pub(crate) fn doubt_sketches(&mut self, doubt: Doubt) {
+        let number = doubt.number(Past::new(&self.history).mark());
+        if self.operator.add_doubt_of_sketches(number) {
+            self.load_suspension();
+            self.clients.url_news.borrow_mut().doubts.push(number);
+        }
+    }
+
+    /// For a store that may be from before these. Call it before [`Self::recall_deeds`].
+    pub fn recall_doubts_of_sketches(&mut self, doubts: &[u64]) {
+        doubts.iter().for_each(|doubt| _ = self.operator.add_doubt_of_sketches(*doubt));
+        self.load_suspension();
     }
 
     /// That boot could not read every list. Now they have been read, and were whole.
@@ -87,15 +105,19 @@ impl crate::Kernel {
         self.clients.url_news.borrow_mut().wants_deeds |= self.operator.lost_urls().count > 0;
     }
 
-    /// Asks each vat, once it can give URLs again, for the deeds of those that were pinned before.
-    /// It waits for the disk only if there is such a vat.
+    /// Asks each vat, once it can give URLs again, for the deeds of those that were pinned before. Until then,
+    /// it sketches those of a shipped vat. It waits for the disk only if there is such a vat.
     #[cold]
     pub(crate) fn draw_earlier_deeds(&mut self) {
         let mut due = Vec::new();
         let find_due = |kernel: &mut Self| {
-            for name in Vec::from_iter(kernel.vats.by_name.keys().cloned()) {
-                let vat = VatStep::of(kernel).reviver(&name).map(|(vat, _)| vat);
-                due.extend(vat.filter(|vat| !ClientStep::of(kernel).has_drawn(*vat)));
+            for (name, vat) in kernel.vats.by_name.clone() {
+                let only_sketches = kernel.operator.shipped_by_0_7.contains(&vat);
+                if (only_sketches || VatStep::of(kernel).reviver(&name).is_some())
+                    && !ClientStep::of(kernel).has_drawn(vat, only_sketches)
+                {
+                    due.push((vat, only_sketches));
+                }
             }
         };
         if !ClientStep::of(self).can_draw_deeds() || !self.prefetch(find_due) {
@@ -105,7 +127,7 @@ impl crate::Kernel {
         if due.is_empty() {
             return;
         }
-        due.into_iter().for_each(|vat| ClientStep::of(self).note_drawn(vat));
+        due.into_iter().for_each(|(vat, only_sketches)| ClientStep::of(self).note_drawn(vat, only_sketches));
         let mut pinned = Vec::new();
         self.survey().scan_urls(false, Token::default(), |token, url| {
             pinned.extend((url.target.is_some() && url.lease.is_none()).then_some(token));
@@ -120,9 +142,11 @@ impl crate::Kernel {
     /// Asks the vats for the objects of those that the store lacks, unless they are `taken_back`. With `None` it only asks again
     /// for those that it has been told of. It may wait for the disk.
     pub fn recall_deeds(&mut self, deeds: &[Vec<u8>], taken_back: Option<&BTreeSet<UrlId>>) {
+        let mut all = Vec::from_iter(deeds.iter().filter_map(|sealed| ClientStep::of(self).unseal(sealed)));
         let mut asked = 0;
-        for sealed in deeds {
-            let Some(pinned) = ClientStep::of(self).unseal(sealed) else { continue };
+        // A URL's deed replaces its sketch.
+        all.sort_by_key(|pinned| pinned.is_sketch());
+        for pinned in all {
             let is_taken_back = taken_back.is_some_and(|ids| ids.contains(&UrlId::of(pinned.token)));
             if taken_back.is_some() {
                 self.with_clients(|clients| clients.recall_deed(&pinned, is_taken_back));

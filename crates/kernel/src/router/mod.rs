@@ -117,6 +117,7 @@ impl Kernel {
                 self.operator.set_caller(result, by)
             }
             ToKernel::UrlLost(id, is_lost) => self.operator.set_url_lost(id, is_lost),
+            ToKernel::DoubtOfSketches(doubt) => self.doubt_sketches(doubt),
             ToKernel::Fence => {
                 PairStep::of(self).close_every_link();
                 ClientStep::of(self).refuse_open_requests();

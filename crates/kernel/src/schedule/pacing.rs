@@ -4,6 +4,9 @@
 //! the peers can finish what each one sets off, and every other settlement on those links waits behind them all. So
 //! while such a source has work without a break, it sends in rounds. Each waits for the peer to have run the last, and
 //! is sized to add only a few milliseconds to the link's quickest round trip.
+//!
+//! What a timer sets off goes on after its round has run, and many kernels' least rounds may be too much for one peer.
+//! So timers also rest after a round that met a queue.
 
 use super::Source;
 use crate::{Lookup, state::PairId};
@@ -18,6 +21,8 @@ const QUEUEING_US: u64 = 5000;
 /// A peer that takes this much longer is not waited for, until it has run the round. It may be paused, or draining
 /// a backlog, and the source has work for others too.
 const PATIENCE_US: u64 = 250_000;
+/// Timers rest for this many times what their round spent in queues, up to [`PATIENCE_US`]. See `journal/floods.md`.
+const REST_FACTOR: u64 = 4;
 /// After this long without a break nothing is held back. A promise may be waiting behind any of it, even drops, and
 /// must settle in time.
 const LONGEST_PACED_US: u64 = 15_000_000;
@@ -59,7 +64,9 @@ impl Pacers {
 
     /// The peer has run every entry up to `number`.
     pub fn acknowledged(&mut self, pair: PairId, number: u64, now_us: u64) {
-        self.timers.acknowledged(pair, number, now_us);
+        if let Some(queued_us) = self.timers.acknowledged(pair, number, now_us) {
+            self.timers.rest_until(now_us + PATIENCE_US.min(REST_FACTOR * queued_us));
+        }
         self.sweeping.acknowledged(pair, number, now_us);
     }
 }
@@ -71,6 +78,7 @@ pub(crate) struct Pacer {
     began_us: Option<u64>,
     /// The streams that it waits for, and when it will give up on each.
     waits: Vec<(PairId, u64)>,
+    rests_until_us: u64,
 }
 
 impl Pacer {
@@ -88,15 +96,22 @@ impl Pacer {
         }
     }
 
-    fn acknowledged(&mut self, pair: PairId, number: u64, now_us: u64) {
-        let Some(stream) = self.streams.get_mut(&pair) else { return };
-        let Some((_, sent_us)) = stream.awaited.take_if(|(last, _)| *last <= number) else { return };
+    /// If that ends a round which met a queue, returns how long it spent there.
+    fn acknowledged(&mut self, pair: PairId, number: u64, now_us: u64) -> Option<u64> {
+        let stream = self.streams.get_mut(&pair)?;
+        let (_, sent_us) = stream.awaited.take_if(|(last, _)| *last <= number)?;
         let took_us = now_us - sent_us;
         let quickest_us =
             *stream.quickest_us.insert(stream.quickest_us.map_or(took_us, |us| us.min(took_us)));
         let has_room = took_us <= quickest_us + QUEUEING_US.max(quickest_us / 2);
         stream.round = (stream.round * 3 / if has_room { 2 } else { 4 }).clamp(LEAST_ROUND, MOST_ROUND);
         self.waits.retain(|(other, _)| *other != pair);
+        (!has_room).then_some(took_us - quickest_us)
+    }
+
+    fn rest_until(&mut self, until_us: u64) {
+        let end_us = self.began_us.map_or(0, |began_us| began_us + LONGEST_PACED_US);
+        self.rests_until_us = self.rests_until_us.max(until_us.min(end_us));
     }
 
     /// The source has nothing to do, so what comes next is no part of a flood.
@@ -108,7 +123,7 @@ impl Pacer {
 
     /// When the source may go on, unless acknowledgements come first.
     pub fn held_until_us(&self) -> u64 {
-        self.waits.iter().map(|(_, until_us)| *until_us).max().unwrap_or(0)
+        self.waits.iter().map(|(_, until_us)| *until_us).fold(self.rests_until_us, u64::max)
     }
 }
 
@@ -142,6 +157,45 @@ mod tests {
                 assert!(work_us.contains(&(entries * entry_us)), "{entries} at {entry_us} µs");
             }
         }
+    }
+
+    /// Six kernels' timers always have more for one peer. It acknowledges an entry after 50 µs of work, and what that sets
+    /// off takes it 350 more. Returns how many entries they send in 10 s, and the mean µs of work in the peer's queue.
+    fn flood_from_six_kernels() -> (u64, u64) {
+        let mut kernels: [(Pacers, u64, u64); 6] = Default::default();
+        let (mut busy_until_us, mut queued_us) = (0, 0);
+        for now_us in (0..10_000_000).step_by(1000) {
+            for (pacers, number, answer_us) in &mut kernels {
+                if *answer_us <= now_us {
+                    pacers.acknowledged(PairId(0), *number, now_us);
+                }
+                let (first, start_us) = (*number, now_us.max(busy_until_us));
+                while pacers.timers.held_until_us() <= now_us && *number < first + 1024 {
+                    *number += 1;
+                    pacers.timers.sent(PairId(0), *number, false, now_us);
+                    *answer_us = start_us + 1000 + 50 * (*number - first);
+                    busy_until_us = start_us + 400 * (*number - first);
+                }
+            }
+            queued_us += busy_until_us.saturating_sub(now_us);
+        }
+        (kernels.iter().map(|(_, number, _)| number).sum(), queued_us / 10_000)
+    }
+
+    #[test]
+    fn many_kernels_timers_keep_a_peer_busy_and_its_queue_short() {
+        let (entries, queued_us) = flood_from_six_kernels();
+        assert!(entries > 20_000 && queued_us < 30_000, "{entries} entries, and a queue of {queued_us} µs");
+    }
+
+    #[test]
+    fn timers_do_not_rest_past_the_end_of_their_pacing() {
+        let mut pacers = Pacers::default();
+        for (round, (sent_us, run_us)) in (0..).zip([(0, 1000), (2000, LONGEST_PACED_US - 1)]) {
+            (1..=100).for_each(|nth| pacers.timers.sent(PairId(0), 100 * round + nth, false, sent_us));
+            pacers.acknowledged(PairId(0), 100 * (round + 1), run_us);
+        }
+        assert_eq!(pacers.timers.held_until_us(), LONGEST_PACED_US);
     }
 
     #[test]

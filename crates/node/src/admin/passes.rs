@@ -8,7 +8,7 @@ use std::{cmp::Reverse, fs::File, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::task::JoinSet;
 use vatkeep_api::{
     Code, Error,
     admin::{AdminAnswer, AdminRequest},
@@ -23,10 +23,9 @@ use crate::{
     shared::{Condition, Shared, lock},
 };
 
-const FILE: &str = "operators.toml";
+pub(super) const FILE: &str = "operators.toml";
 const HEADING: &str = "# Change this with `vatkeep operator`. To delete an entry does not withdraw it.\n";
 const MAX_NAME_BYTES: usize = 64;
-const MERGE_EVERY: Duration = Duration::from_secs(5);
 const MERGE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, PartialEq, Debug, Serialize, Deserialize)]
@@ -179,11 +178,10 @@ impl Shared {
         Ok(())
     }
 
-    pub(super) async fn keep_merging_passes(self: Arc<Self>) {
-        loop {
-            sleep(MERGE_EVERY).await;
-            self.merge_with_each().join_all().await;
-        }
+    /// Returns whether both copies have saved the result.
+    pub(super) async fn merge_both_ways(self: &Arc<Self>, copy: u64) -> bool {
+        self.clone().merge_with(copy).await == Some(true)
+            && self.take_passes(&Passes::default()).await.is_ok()
     }
 
     pub(super) async fn change_passes(

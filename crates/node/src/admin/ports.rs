@@ -65,7 +65,7 @@ impl Shared {
         self.office.passes.send_replace(Passes::load(&self.dir)?);
         super::delegate::clear_folders(&self.dir);
         tokio::spawn(self.clone().keep_recording_notes());
-        tokio::spawn(self.clone().keep_fetching_revocations());
+        tokio::spawn(self.clone().keep_lists_abreast());
         tokio::spawn(self.clone().await_upgrade_of_copies());
         tokio::spawn(self.clone().keep_noting_the_archives_lag());
         tokio::spawn(self.clone().keep_telling_the_archives_end());
@@ -81,7 +81,6 @@ impl Shared {
         }
         if let Some(address) = self.config.admin_listen {
             let (listener, shared, places) = (open("operators", address)?, self.clone(), Places::default());
-            tokio::spawn(self.clone().keep_merging_passes());
             tokio::spawn(async move {
                 // It may have missed the adding of an operator.
                 drop(shared.confirm_passes().await);

@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-use super::{FILE, Line, UNLISTED, for_each};
+use super::{FILE, Line, UNLISTED, for_each_within};
 use crate::{Dir, files};
 
 /// Differs for each copy of the file, which it makes if there is none.
@@ -37,9 +37,12 @@ pub(super) fn whole_list_id(dir: &Dir) -> Result<String> {
 pub(super) struct Coverage {
     /// Every boot that is named. One of an earlier release has no list.
     lists: BTreeMap<u64, Option<String>>,
-    /// Those whose [`Line::Listed`] comes before every [`Line::Deed`].
-    before_deeds: BTreeSet<u64>,
-    has_deed: bool,
+    /// Those that have a [`Line::Listed`].
+    listed: BTreeSet<u64>,
+    /// Those that have a [`Line::Led`], each with its previous one.
+    previous: BTreeMap<u64, Option<u64>>,
+    /// What each [`Line::After`] says.
+    ended: BTreeMap<u64, BTreeSet<u64>>,
     /// Those whose lists lack lines.
     holed: BTreeSet<u64>,
     /// By the boot of a restored store, those whose loss it has dealt with.
@@ -48,14 +51,19 @@ pub(super) struct Coverage {
 
 impl Coverage {
     pub fn read(dir: &Dir) -> Result<Self> {
+        Self::read_within(dir, usize::MAX)
+    }
+
+    pub fn read_within(dir: &Dir, bytes: usize) -> Result<Self> {
         let mut coverage = Self::default();
-        for_each(dir, |line| coverage.take(line))?;
+        for_each_within(dir, bytes, |line| coverage.take(line))?;
         Ok(coverage)
     }
 
     fn take(&mut self, line: Line) {
         match line {
-            Line::Led { boot, list, settles } => {
+            Line::Led { boot, list, settles, previous } => {
+                self.previous.insert(boot, previous);
                 self.lists.insert(boot, list);
                 self.settled.insert(boot, settles);
             }
@@ -63,9 +71,9 @@ impl Coverage {
             Line::Holed(boots) => self.holed.extend(boots),
             Line::Listed(boot) => {
                 self.lists.entry(boot).or_default();
-                self.before_deeds.extend((!self.has_deed).then_some(boot));
+                self.listed.insert(boot);
             }
-            Line::Deed(_) => self.has_deed = true,
+            Line::After { boot, ended } => _ = self.ended.insert(boot, ended),
             Line::Follows { ends, .. } => {
                 for (boot, _) in ends {
                     self.lists.entry(boot).or_default();
@@ -75,10 +83,44 @@ impl Coverage {
         }
     }
 
-    /// Whether it was of release 0.7, which has no [`Line::Led`], and came before every pin. That release can also run
-    /// after a pin, on one of its own backups.
-    pub fn is_of_0_7_before_pins(&self, boot: u64) -> bool {
-        self.before_deeds.contains(&boot) && !self.settled.contains_key(&boot)
+    /// That release has no [`Line::Led`].
+    pub fn is_of_0_7(&self, boot: u64) -> bool {
+        self.listed.contains(&boot) && !self.previous.contains_key(&boot)
+    }
+
+    /// A store that 0.7 has restored has only such boots at first, whether or not they could write a line.
+    fn boots_of_0_7(&self, history: &[u64]) -> BTreeSet<u64> {
+        let first = history.iter().take_while(|boot| !self.previous.contains_key(boot));
+        self.listed.iter().filter(|boot| self.is_of_0_7(**boot)).chain(first).copied().collect()
+    }
+
+    /// This boot, and those that are known to have ended before it.
+    fn up_to(&self, boot: Option<u64>) -> BTreeSet<u64> {
+        let previous = |boot: &u64| *self.previous.get(boot).filter(|_| !self.ended.contains_key(boot))?;
+        let chain = Vec::from_iter(std::iter::successors(boot, previous));
+        chain
+            .last()
+            .and_then(|first| self.ended.get(first))
+            .into_iter()
+            .flatten()
+            .chain(&chain)
+            .copied()
+            .collect()
+    }
+
+    /// What the [`Line::After`] of a boot with this history must say, if it needs one.
+    pub fn newly_ended(&self, history: &[u64]) -> Option<BTreeSet<u64>> {
+        let mut ended = self.boots_of_0_7(history);
+        ended.extend(history.iter().filter(|boot| !self.previous.contains_key(boot)));
+        (!ended.is_subset(&self.up_to(history.last().copied()))).then_some(ended)
+    }
+
+    /// Those of these boots after which release 0.7 has not run. It can, on one of its own backups, and may then take back
+    /// a URL and lose the line that says so. `history` is the store's own boots, in order.
+    pub fn since_0_7(&self, mut boots: BTreeSet<u64>, history: &[u64]) -> BTreeSet<u64> {
+        let of_0_7 = self.boots_of_0_7(history);
+        boots.retain(|boot| of_0_7.is_empty() || of_0_7.is_subset(&self.up_to(Some(*boot))));
+        boots
     }
 
     pub fn boots_listed_in(&self, list: &str) -> Vec<u64> {

@@ -16,11 +16,11 @@ use vatkeep_kernel::{
     admin::{Command, LOWERED, UNLISTED, UrlId},
 };
 
-use super::{ASK_EVERY, Coverage, FILE, Line, RETRY_EVERY, encode, for_each};
+use super::{ASK_PATIENCE, Coverage, FILE, Line, RETRY_EVERY, encode, for_each};
 use crate::{
     Dir, Passes,
     mailbox::{Input, KernelInput},
-    shared::Shared,
+    shared::{Shared, lock},
 };
 
 /// What holds for any store, however long it has run since its restore.
@@ -30,6 +30,7 @@ pub(crate) struct Memory {
     ended: Vec<UrlId>,
     pinned: BTreeSet<UrlId>,
     deeds: Vec<Vec<u8>>,
+    doubts: Vec<u64>,
     /// The boots that have turned out to lack no list.
     cleared: Vec<u64>,
     sources: BTreeSet<UrlId>,
@@ -42,13 +43,15 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    fn read(dir: &Dir) -> Result<Self> {
-        let mut memory = Self::default();
+    /// `history` is the store's earlier boots.
+    fn read(dir: &Dir, history: &[u64]) -> Result<Self> {
+        let (mut memory, mut deeds) = (Self::default(), Vec::new());
         for_each(dir, |line| match line {
             Line::Revoked(urls) => memory.revoked.extend(urls),
             Line::Ended(urls) => memory.ended.extend(urls),
             Line::Pinned(urls) => memory.pinned.extend(urls),
-            Line::Deed(deed) => memory.deeds.extend(hex::decode(deed)),
+            Line::Deed(boot, deed) => deeds.extend(hex::decode(deed).map(|deed| (boot, deed))),
+            Line::Doubt(doubt) => memory.doubts.push(doubt),
             Line::EndedSources(urls) => memory.sources.extend(urls),
             Line::Kept(urls) => memory.kept.extend(urls),
             Line::Shown(to, urls) => memory.shown.entry(to).or_default().extend(urls),
@@ -62,9 +65,12 @@ impl Memory {
             | Line::Unheard(_)
             | Line::Heard(_)
             | Line::Led { .. }
+            | Line::After { .. }
             | Line::KeptBy { .. }
             | Line::Holed(_) => {}
         })?;
+        let sound = Coverage::read(dir)?.since_0_7(deeds.iter().map(|(boot, _)| *boot).collect(), history);
+        memory.deeds.extend(deeds.into_iter().filter(|(boot, _)| sound.contains(boot)).map(|(_, deed)| deed));
         Ok(memory)
     }
 
@@ -77,6 +83,7 @@ impl Memory {
         // First, since a URL that ends below would look lost.
         let taken_back = BTreeSet::from_iter(self.revoked.iter().chain(&self.ended).copied());
         self.cleared.into_iter().for_each(|boot| kernel.clear_doubt(boot));
+        kernel.recall_doubts_of_sketches(&self.doubts);
         kernel.recall_deeds(&self.deeds, Some(&taken_back));
         kernel.recall_pins(&self.pinned, &taken_back);
         self.revoked.into_iter().for_each(|id| kernel.recall_revocation(id));
@@ -120,7 +127,7 @@ impl Shared {
             kernel.suspend_urls(&format!(
                 "a {FILE} of the time after the backup is lost, is a copy, or is not whole"
             ));
-            if unlisted.iter().all(|&boot| coverage.is_of_0_7_before_pins(boot)) {
+            if unlisted.iter().all(|&boot| coverage.is_of_0_7(boot)) {
                 kernel.narrow_doubt_to_0_7();
             }
         }
@@ -145,7 +152,7 @@ impl Shared {
             }
             _ => {}
         })?;
-        let memory = Memory::read(&self.dir)?;
+        let memory = Memory::read(&self.dir, &own_boots)?;
         // Without the file, any change that the record lacks may have been to a lower role.
         for Pass { key, changes, role, .. } in Passes::load(&self.dir)?.all {
             let listed = memory.roles.get(&key).map_or(0, |&(changes, _)| changes);
@@ -161,7 +168,7 @@ impl Shared {
     async fn whole_lists(self: &Arc<Self>, copies: &[u64]) -> BTreeSet<String> {
         let mut ids = BTreeSet::from_iter(self.revocations_id().await);
         for &copy in copies {
-            let answer = self.clone().ask_copy(copy, AdminRequest::RevocationsId, ASK_EVERY).await;
+            let answer = self.clone().ask_copy(copy, AdminRequest::RevocationsId, ASK_PATIENCE).await;
             if let Some(AdminAnswer::Line(id)) = answer {
                 ids.insert(id);
             }
@@ -169,10 +176,15 @@ impl Shared {
         ids
     }
 
+    async fn memory(&self) -> Result<Memory> {
+        let history = lock(&self.office.revocations.boots).1.clone();
+        self.with_dir(move |dir| Memory::read(dir, &history)).await
+    }
+
     pub(super) async fn offer_deeds(self: Arc<Self>) -> Result<()> {
         sleep(RETRY_EVERY).await;
         self.office.revocations.is_offer_due.store(false, SeqCst);
-        let deeds = self.with_dir(Memory::read).await?.deeds;
+        let deeds = self.memory().await?.deeds;
         self.mailbox.send(Input::Kernel(KernelInput::Deeds(deeds)));
         Ok(())
     }
@@ -202,7 +214,7 @@ impl Shared {
         while !boots.is_empty() && self.is_serving() {
             let left = Vec::from_iter(self.other_copies().into_iter().filter(|copy| !heard.contains(copy)));
             if told.replace(heard.len()) != Some(heard.len()) {
-                let mut memory = self.with_dir(Memory::read).await?;
+                let mut memory = self.memory().await?;
                 if left.is_empty() {
                     memory.cleared = self.cleared(&boots, &history, &heard).await?;
                 }

@@ -58,6 +58,8 @@ struct Notice {
     saved_keys: Vec<PublicKey>,
     /// Its own key, and what seals backups for that. A copy of 0.6 does not say.
     key: Option<(PublicKey, String)>,
+    /// The stamp of its lists of revocations and operators. A copy of 0.7 has none.
+    lists: Option<i64>,
     amendments: Amendments,
 }
 
@@ -229,13 +231,15 @@ impl Shared {
     }
 
     pub fn hear_roster_notice(self: &Arc<Self>, bytes: &[u8]) {
-        let Ok(Notice { is_logged, client_url, saved_keys, key, amendments }) = toml::from_slice(bytes)
+        let Ok(Notice { is_logged, client_url, saved_keys, key, lists, amendments }) =
+            toml::from_slice(bytes)
         else {
             return;
         };
         self.amend(amendments, is_logged);
         if let Some((copy, _)) = &client_url {
             lock(&self.roster.state).saved_keys.insert(*copy, saved_keys);
+            self.office.stamps.hear(*copy, lists);
             if let Some((key, recipient)) = key {
                 self.outlets.keys.send_modify(|keys| _ = keys.insert(*copy, key));
                 self.save_recipient(*copy, key, recipient);
@@ -361,6 +365,7 @@ impl Shared {
                 client_url,
                 saved_keys: saved.member(id).map(|own| own.keys.clone()).unwrap_or_default(),
                 key: Some((key, crate::backup::recipient(&state.key).to_string())),
+                lists: self.office.stamps.own(),
                 amendments: state.history.amendments.clone(),
             };
             copies.set_notice(encode(&notice).into());

@@ -231,3 +231,20 @@ fn a_stored_copy_is_not_told_in_silence_from_a_constant_that_the_upgrade_from_0_
         assert_eq!(shop.ask("others", ()), serde_json::json!([false, usual]));
     }
 }
+
+#[test]
+fn a_vat_with_as_many_constants_as_its_top_level_can_make_is_deployed_and_upgraded() {
+    let tables = [
+        ("Array.from({ length: 30000 }, (_, n) => ({ code: 'BANK' + n, rate: n }))", 30_000),
+        ("Array.from({ length: 100000 }, (_, n) => n)", 100_000),
+        ("['00'.repeat(15 << 19), 'ab'.repeat(7 << 19)]", 2),
+    ];
+    for (table, length) in tables {
+        let (world, [kernel, _]) = world();
+        let code =
+            module(&format!("const TABLE = {table}; {}", class("size(): number { return TABLE.length; }")));
+        let vat = deploy(&world, kernel, &code);
+        world.upgrade(kernel, "vat", &code[..], ()).unwrap();
+        assert_eq!(vat.ask("size", ()), length);
+    }
+}

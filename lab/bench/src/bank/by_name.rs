@@ -109,6 +109,10 @@ impl Scheme {
         Ok(Arc::new(Self { books: Arc::new(books), hubs, banks }))
     }
 
+    pub fn ledger(&self, bank: usize) -> &Object {
+        &self.books.ledgers[bank].object
+    }
+
     /// Pays a swap's payee by alias, with a check of the name, or else by number, under an idempotency key.
     pub async fn pay(&self, deal: &Deal, is_by_number: bool) -> Result<()> {
         let [(from, account, _), (to, payee, amount)] = deal.legs[..] else { unreachable!("it is a swap") };

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use tempfile::TempDir;
 use vatkeep_drill::{
     history::{self, Answer, BankRecord, Entry, Event, Hit, Netted, Window, return_id},
-    plan::{Leg, Operation, Plan},
+    plan::{Leg, Operation, Plan, micros},
     workload::{FaultKind, Kind, Workload},
 };
 
@@ -185,32 +185,43 @@ fn a_statement_or_a_window_that_differs_from_the_ledgers_is_caught() {
     catches("a payment that no one made", Kind::Pay, |it, op| it.netted(op, 0).payments.push((op.id, -5000)));
 }
 
+/// Whether a bank is caught that has forgotten a payment at `at_s`. It is backed up at `backup_s`, rolled back at 30 s,
+/// started at 31 s and given a new incarnation at 35 s. Each of the `hubs` is down for 2 s from `down_s`.
+fn is_caught_forgetting(backup_s: f64, at_s: f64, hubs: &[usize], down_s: f64) -> bool {
+    let mut doctor = Doctor(SOUND.clone());
+    let op = doctor.find(|op| op.kind == Kind::Pay);
+    let Event::Start(start) = &mut doctor.0[0] else { panic!("a history begins with its start") };
+    start.workload = start.workload.replace("pass = {", "pass = { state_loss = true,");
+    let mut faults = vec![
+        (FaultKind::Backup, backup_s, "backup", op.origin, ""),
+        (FaultKind::RestoreOldDisk, 30.0, "restore_old_disk", op.origin, "for_s = 1"),
+    ];
+    faults.extend(hubs.iter().map(|hub| (FaultKind::Crash, down_s, "crash", *hub, "for_s = 2")));
+    start
+        .workload
+        .extend(faults.iter().map(|&(_, at_s, kind, kernel, rest)| fault(at_s, kind, kernel, rest)));
+    for (fault, &(kind, at_s, _, kernel, _)) in faults.iter().enumerate() {
+        doctor.0.push(Event::Fault { t: micros(at_s), hit: Hit { fault, kind, kernel, copies: vec![0] } });
+    }
+    doctor.0.push(Event::Relinked { t: micros(35.0), kernel: op.origin });
+    doctor.0.push(Event::Reply {
+        t: micros(at_s),
+        id: op.id,
+        sent: micros(at_s) - 1,
+        answer: Answer::Unknown,
+    });
+    doctor.judge().violations.iter().any(|found| found.contains("was forgotten"))
+}
+
 #[test]
 fn a_restored_bank_may_forget_only_while_no_peer_can_fence_it() {
-    let forgets = |at: i64, is_hub_down: bool| {
-        let mut doctor = Doctor(SOUND.clone());
-        let op = doctor.find(|op| op.kind == Kind::Pay);
-        let Event::Start(start) = &mut doctor.0[0] else { panic!("a history begins with its start") };
-        start.workload = start.workload.replace("pass = {", "pass = { state_loss = true,");
-        let faults = [
-            (FaultKind::Backup, fault(0.0, "backup", op.origin, ""), op.origin),
-            (FaultKind::RestoreOldDisk, fault(30.0, "restore_old_disk", op.origin, "for_s = 1"), op.origin),
-            (FaultKind::Crash, fault(30.0, "crash", 0, "for_s = 2"), 0),
-        ];
-        let faults = &faults[..2 + usize::from(is_hub_down)];
-        start.workload.extend(faults.iter().map(|(_, text, _)| text.as_str()));
-        for (fault, &(kind, _, kernel)) in faults.iter().enumerate() {
-            let t = if kind == FaultKind::Backup { 0 } else { 30_000_000 };
-            doctor.0.push(Event::Fault { t, hit: Hit { fault, kind, kernel, copies: vec![0] } });
-        }
-        doctor.0.push(Event::Relinked { t: 35_000_000, kernel: op.origin });
-        doctor.0.push(Event::Reply { t: at, id: op.id, sent: at - 1, answer: Answer::Unknown });
-        doctor.judge().violations.iter().any(|found| found.contains("was forgotten"))
-    };
-    assert_eq!(
-        [forgets(32_000_000, true), forgets(32_000_000, false), forgets(36_000_000, true)],
-        [false, true, true]
-    );
+    assert!(!is_caught_forgetting(0.0, 34.0, &[0, 1], 30.0));
+    assert!(is_caught_forgetting(0.0, 34.0, &[], 30.0), "both hubs answer");
+    assert!(is_caught_forgetting(0.0, 34.0, &[0], 30.0), "one hub that saw its work answers");
+    assert!(is_caught_forgetting(0.0, 34.0, &[0, 1], 33.0), "they go only after its first second");
+    assert!(is_caught_forgetting(0.0, 34.0, &[0, 1], 28.2), "they are back before it starts");
+    assert!(is_caught_forgetting(0.0, 36.0, &[0, 1], 30.0), "it has a new incarnation");
+    assert!(is_caught_forgetting(29.0, 34.0, &[0, 1], 30.0), "its backup has the payment");
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! Which operations a fault touches, and which a lost disk excuses.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use vatkeep_local::Placement;
 
@@ -16,6 +19,8 @@ const SECOND: Micros = 1_000_000;
 const DELIVERY: Micros = 5 * SECOND;
 /// A follower knows the age of its leader's last record to within this.
 const NEAR_TIMEOUT: Micros = SECOND;
+/// A process has started by then.
+const STARTING: Micros = SECOND / 2;
 const NEVER: Micros = Micros::MAX / 2;
 
 pub struct Window {
@@ -87,6 +92,8 @@ struct Loss {
 pub struct Faults {
     pub windows: Vec<Window>,
     lost: BTreeMap<usize, Loss>,
+    /// When a kernel may have served from a disk that was rolled back.
+    unfenced: Vec<(usize, Range<Micros>)>,
     pub recovery: Micros,
     state_loss: bool,
     has_copies: bool,
@@ -102,8 +109,14 @@ impl Faults {
     ) -> Self {
         let recovery = micros(workload.pass.recovery_s.unwrap_or(0.0));
         let (state_loss, has_copies) = (workload.pass.state_loss, workload.copies > 1);
-        let mut faults =
-            Self { windows: Vec::new(), lost: BTreeMap::new(), recovery, state_loss, has_copies };
+        let mut faults = Self {
+            windows: Vec::new(),
+            lost: BTreeMap::new(),
+            unfenced: Vec::new(),
+            recovery,
+            state_loss,
+            has_copies,
+        };
         for event in events {
             match event {
                 Event::Fault { t, hit } if hit.kind != FaultKind::Backup => {
@@ -177,6 +190,8 @@ impl Faults {
                 faults.windows.extend(kernels.map(unknown));
             }
         }
+        let unfenced = |window| faults.unfenced_after(window, workload, events, tracks);
+        faults.unfenced = faults.windows.iter().filter_map(unfenced).collect();
         faults
     }
 
@@ -267,20 +282,66 @@ impl Faults {
         self.may_be_forgotten(track) || outcome == Decision::Refunded && lost_a_refund
     }
 
-    /// Whether a rolled-back kernel may have given an answer at `t` from its old disk. It has not begun its next incarnation, and
-    /// another fault may have kept away the only peer that could fence it. That is N1 of the known issues.
-    pub fn may_be_unfenced(&self, workload: &Workload, kernel: usize, t: Micros) -> bool {
-        let Some(loss) = self.lost.get(&kernel).filter(|_| self.state_loss) else { return false };
-        let hides_a_peer = |window: &Window| {
-            let kind = window.fault.map(|fault| workload.faults[fault].get_ref().kind);
-            let is_relevant = if window.kernel == kernel {
-                kind.is_some_and(FaultKind::hits_links)
-            } else {
-                kind != Some(FaultKind::Move)
-            };
-            is_relevant && window.from <= t && loss.began <= window.until
+    /// Whether a rolled-back kernel may have given an answer at `t` from an old disk, which lacks `forgotten`.
+    /// That is N1 of the known issues.
+    pub fn may_be_unfenced(&self, forgotten: &Track, kernel: usize, t: Micros) -> bool {
+        let is_then = |(its, span): &(usize, Range<Micros>)| *its == kernel && span.contains(&t);
+        self.excuses(forgotten, kernel) && self.unfenced.iter().any(is_then)
+    }
+
+    /// From the rollback of a single copy until its next incarnation, if faults kept away for its first second every
+    /// peer that is sure to have seen what it lost.
+    fn unfenced_after(
+        &self,
+        rollback: &Window,
+        workload: &Workload,
+        events: &[Event],
+        tracks: &[Track],
+    ) -> Option<(usize, Range<Micros>)> {
+        let kind_of = |window: &Window| window.fault.map(|fault| workload.faults[fault].get_ref().kind);
+        if self.has_copies || kind_of(rollback) != Some(FaultKind::RestoreOldDisk) {
+            return None;
+        }
+        let kernel = rollback.kernel;
+        let backup = events.iter().filter_map(|event| match event {
+            Event::Heal { t, hit } | Event::Fault { t, hit } if hit.kind == FaultKind::Backup => {
+                Some(*t).filter(|t| hit.kernel == kernel && *t <= rollback.from)
+            }
+            _ => None,
+        });
+        let backup = backup.max()?;
+        let was_lost = |track: &&Track| {
+            let is_between = backup < track.op.at && track.ended() < Some(rollback.from);
+            is_between && track.is_committed() && self.knows_its_hub(workload, track)
         };
-        (loss.began..loss.whole_from).contains(&t) && self.windows.iter().any(hides_a_peer)
+        let saw = |track: &Track| {
+            let peers = track
+                .op
+                .links()
+                .filter_map(|(a, b)| (a == kernel).then_some(b).or((b == kernel).then_some(a)));
+            Vec::from_iter(peers.filter(|peer| *peer != kernel && !self.excuses(track, *peer)))
+        };
+        let witnesses = BTreeSet::from_iter(tracks.iter().filter(was_lost).flat_map(saw));
+        let hides = |window: &Window, peer: usize| {
+            let kind = kind_of(window);
+            let reaches = |other| window.peers.as_ref().is_none_or(|peers| peers.contains(&other));
+            let is_between = match kind {
+                Some(FaultKind::ClientCut | FaultKind::Move | FaultKind::SlowDisk) => false,
+                _ if window.kernel == kernel => kind.is_some_and(FaultKind::hits_links) && reaches(peer),
+                _ => window.kernel == peer && reaches(kernel),
+            };
+            is_between
+                && window.from <= rollback.until + STARTING + SECOND
+                && rollback.until <= window.until + STARTING
+        };
+        let is_hidden = |peer: usize| self.windows.iter().any(|window| hides(window, peer));
+        let relinks = events.iter().filter_map(|event| match event {
+            Event::Relinked { t, kernel: its } if *its == kernel && *t > rollback.from => Some(*t),
+            _ => None,
+        });
+        let is_any_hidden = workload.links_of(kernel).any(|(peer, _)| is_hidden(peer));
+        (is_any_hidden && witnesses.into_iter().all(is_hidden))
+            .then(|| (kernel, rollback.until..relinks.min().unwrap_or(NEVER)))
     }
 
     /// Whether a payment is sure to have gone through the hub of the plan. A move takes a while.

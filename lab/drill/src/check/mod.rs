@@ -330,7 +330,7 @@ impl Checker {
                 // A bank that was restored must say that it does not know.
                 answer if track.op.kind.is_by_name() => {
                     answer.and_then(Answer::decision).is_some_and(|it| run.faults.may_undo(track, it))
-                        || run.faults.may_be_unfenced(&run.workload, track.op.origin, t)
+                        || run.faults.may_be_unfenced(track, track.op.origin, t)
                 }
                 _ => run.faults.excuses(track, track.op.origin),
             });

@@ -19,7 +19,9 @@ use vatkeep_rig::examples::{self, Balance, Recovery, Summary, for_each_row, read
 
 use super::{
     load::Load,
-    recovery, scheme,
+    recovery,
+    rest::{self, Marks},
+    scheme,
     setup::{Program, as_operator},
     site::Site,
 };
@@ -30,6 +32,7 @@ use crate::{
 
 /// A kernel is quiet once it has nothing to do and no count has changed for this long.
 const STILL: Duration = Duration::from_millis(150);
+pub const DRAINED: &str = "drained";
 const TABLES: &str = "tables";
 const AUDIT: &str = "audit";
 
@@ -100,7 +103,7 @@ pub async fn drain(site: &Site, mut faults: JoinSet<()>, mut load: Load) {
         site.trouble(error.context("a recovery could not be followed"));
     }
     until_still(site, has_delivered).await;
-    // A machine that has not come by shortly before the drain must end is taken to be gone.
+    // A machine that does not answer shortly before the drain must end is taken to be gone.
     let due = micros(time.load_s + 0.75 * time.drain_s);
     site.board.meet("delivered", Instant::now() + site.clock.time_until(due)).await;
     let close = |kernel: usize, ledger: usize| async move {
@@ -119,9 +122,9 @@ pub async fn drain(site: &Site, mut faults: JoinSet<()>, mut load: Load) {
 }
 
 /// Returns whether it finished in time. Tables are listed even if the kernels never went quiet.
-pub async fn run(site: &Arc<Site>, patience: Duration) -> bool {
+pub async fn run(site: &Arc<Site>, marks: Option<Marks>, patience: Duration) -> bool {
+    site.board.meet(DRAINED, Instant::now() + patience.mul_f64(0.7)).await;
     let (deadline, last_call) = (Instant::now() + patience, Instant::now() + patience.mul_f64(0.7));
-    site.board.meet("drained", last_call).await;
     let recorded =
         for_each_kernel(
             site,
@@ -131,6 +134,9 @@ pub async fn run(site: &Arc<Site>, patience: Duration) -> bool {
         )
         .await;
     site.board.meet("read", last_call).await;
+    if let Some(marks) = marks {
+        rest::confirm(site, marks, patience).await;
+    }
     let mut quiet = timeout_at(last_call, until_still(site, at_rest(site))).await.is_ok();
     site.board.meet("quiet", deadline).await;
     let deadline = deadline.max(Instant::now() + patience.mul_f64(0.3));

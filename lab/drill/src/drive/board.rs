@@ -15,7 +15,7 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
     sync::watch,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout},
 };
 
 use super::machines::Machine;
@@ -23,6 +23,7 @@ use super::machines::Machine;
 const RETRY: Duration = Duration::from_millis(200);
 /// A machine that lost power closes nothing, so a reader asks again after this long.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
+const HERE: &str = "here";
 const LEFT: &str = "left";
 
 type Entries = BTreeMap<String, String>;
@@ -60,6 +61,7 @@ impl Board {
                 TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
             tokio::spawn(serve(listener, board.entries.clone(), board.password.clone()));
         }
+        board.post(HERE, &true);
         Ok(board)
     }
 
@@ -93,20 +95,31 @@ impl Board {
         Ok(serde_json::from_str(&value)?)
     }
 
-    /// Says that this machine has got this far, and waits until its neighbours have, or until `deadline`.
+    /// Says that this machine has got this far, and waits until its neighbours have. One that is slow is waited for,
+    /// since its clients may still be paying. One that does not answer from `deadline` on is taken to be gone.
     pub async fn meet(&self, point: &str, deadline: Instant) {
         self.post(point, &true);
         let neighbours = self.neighbours.lock().clone();
-        let waits = neighbours
-            .iter()
-            .map(|machine| timeout_at(deadline.max(Instant::now() + ASK_AGAIN), self.wait(*machine, point)));
+        let waits = neighbours.iter().map(async |machine| {
+            tokio::select! {
+                _ = self.wait(*machine, point) => true,
+                () = self.until_gone(*machine, deadline) => false,
+            }
+        });
         let came = join_all(waits).await;
         let (present, absent): (Vec<_>, Vec<_>) =
-            neighbours.into_iter().zip(came).partition(|(_, came)| came.is_ok());
+            neighbours.into_iter().zip(came).partition(|(_, came)| *came);
         for (machine, _) in absent {
             eprintln!("Machine {machine} has not said `{point}`; going on without it.");
         }
         *self.neighbours.lock() = present.into_iter().map(|(machine, _)| machine).collect();
+    }
+
+    async fn until_gone(&self, machine: usize, deadline: Instant) {
+        sleep(deadline.saturating_duration_since(Instant::now() + ASK_AGAIN)).await;
+        while timeout(ASK_AGAIN, self.wait(machine, HERE)).await.is_ok() {
+            sleep(ASK_AGAIN / 5).await;
+        }
     }
 
     /// Keeps this machine's kernels up until no neighbour needs them.

@@ -1,6 +1,6 @@
 //! One operation's life at its client: the request, its retries and its look-ups, each recorded with its answer.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::Deserialize;
@@ -185,6 +185,9 @@ pub async fn submit(site: &Site, op: Operation, late: bool, on_outcome: impl FnO
                 answer == Answer::Unknown && !last_refused
             }
             () = sleep_until(next) => {
+                if site.has_stopped_clients.load(Relaxed) {
+                    break;
+                }
                 let retrying = retries_left > 0;
                 retries_left -= u32::from(retrying);
                 next = Instant::now() + if retrying { retry_after } else { until_next_ask(site, origin) };

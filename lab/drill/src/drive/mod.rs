@@ -1,7 +1,8 @@
 //! Runs one machine's share of a workload: setup, load with its faults, drain and audit.
 //!
 //! One box is the case of one machine. The driver only acts and records; it judges nothing. A phase that overruns
-//! its time is given as long again, so that a slow run is still judged, and is then abandoned.
+//! its time is given as long again, so that a slow run is still judged, and is then abandoned. After a drain that was
+//! abandoned, the clients are stopped and the books come to rest before anything is read.
 
 mod audit;
 mod board;
@@ -13,6 +14,7 @@ mod machines;
 mod members;
 mod moves;
 mod recovery;
+mod rest;
 mod restarts;
 mod scheme;
 mod setup;
@@ -20,6 +22,7 @@ mod site;
 
 use std::{
     path::PathBuf,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -178,14 +181,16 @@ async fn phases(
     let before = site.usage();
     let (faults, mut load) = (faults::start(site), load::start(site, earlier, stop_when_behind));
     let load_s = load.until_over(site).await;
-    let drained = tokio::time::timeout(patience(time.drain_s), audit::drain(site, faults, load)).await;
-    end_phase(site, Phase::Drain, site.clock.now_s() - load_s, drained.is_ok());
+    let mut drain = pin!(audit::drain(site, faults, load));
+    let drained = tokio::time::timeout(patience(time.drain_s), &mut drain).await.is_ok();
+    end_phase(site, Phase::Drain, site.clock.now_s() - load_s, drained);
     site.record_usage(&before);
     moves::record(site, &terms).await;
     watch(Phase::Drain, &site.network).await?;
+    let marks = if drained { None } else { rest::reach(site, drain, patience(time.audit_s)).await };
 
     let began = Instant::now();
-    let audited = audit::run(site, patience(time.audit_s)).await;
+    let audited = audit::run(site, marks, patience(time.audit_s)).await;
     end_phase(site, Phase::Audit, began.elapsed().as_secs_f64(), audited);
     site.record(Event::End { machine: site.machine.place });
     site.board.leave(patience(time.audit_s)).await;

@@ -7,7 +7,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
-    sync::{Arc, atomic::AtomicU32},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32},
+    },
     time::Duration,
 };
 
@@ -55,6 +58,8 @@ pub struct Site {
     pub compiled_bank: OnceCell<()>,
     /// Whether load had begun when this machine started.
     pub resumed: bool,
+    /// Set once the drain is abandoned. No operation is tried again after that.
+    pub has_stopped_clients: AtomicBool,
     /// Where clients reach each copy through the proxy, if this is the only machine and they must.
     doors: BTreeMap<Slot, SocketAddr>,
     recorder: Recorder,
@@ -132,6 +137,7 @@ impl Site {
             compiled: OnceCell::new(),
             compiled_bank: OnceCell::new(),
             resumed: clock.has_begun(),
+            has_stopped_clients: AtomicBool::new(false),
             log_dir: options.keep.clone().filter(|_| data.is_some()),
             machine,
             network,

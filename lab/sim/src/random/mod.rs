@@ -2,6 +2,7 @@
 
 mod clients;
 mod faults;
+mod tills;
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -21,12 +22,17 @@ pub const FIRST_SEED_WITH_CORES: u64 = 2_000_000_000;
 pub const FIRST_CRAMPED_SEED: u64 = 3_000_000_000;
 /// And from this one, a silent copy of three is voted out in well under a second, and copies are often that long away.
 pub const FIRST_HASTY_SEED: u64 = 4_000_000_000;
+/// And from this one, clients also call in bursts, which are joined into batches.
+pub const FIRST_SEED_WITH_BATCHES: u64 = 5_000_000_000;
+/// And from this one, kernels are told their syncs' time and their load, and so space their groups.
+pub const FIRST_PACED_SEED: u64 = 6_000_000_000;
 const FEWEST_CRANKS: u64 = 2000;
 
 /// What a run's clients and operators remember.
 #[derive(Default)]
 struct Memory {
     urls: Vec<Url>,
+    tills: Vec<tills::Till>,
     is_healed: bool,
 }
 
@@ -39,20 +45,26 @@ struct Run {
 
 pub fn new_world(seed: u64, copies: usize, trace: bool) -> World {
     let mut rng = fastrand::Rng::with_seed(seed);
-    let cores = if seed < FIRST_SEED_WITH_CORES { 1 } else { [2, 7][seed as usize % 2] };
-    let round_bytes = if seed < FIRST_CRAMPED_SEED { usize::MAX } else { 32 << (seed / 2 % 8) };
-    let absent_ticks = (seed >= FIRST_HASTY_SEED).then_some([12, 16, 24][seed as usize % 3]);
-    let world = World::new(
-        rng.u64(..),
-        Setup { copies, absent_ticks, cores, round_bytes, trace, ..Setup::draw(&mut rng) },
-    );
+    // With batches, a seed has the shape of any earlier kind.
+    let shape = if seed < FIRST_SEED_WITH_BATCHES { seed } else { (1 + seed / 48 % 4) * FIRST_WIDE_SEED };
+    let cores = if shape < FIRST_SEED_WITH_CORES { 1 } else { [2, 7][seed as usize % 2] };
+    let round_bytes = if shape < FIRST_CRAMPED_SEED { usize::MAX } else { 32 << (seed / 2 % 8) };
+    let absent_ticks = (shape >= FIRST_HASTY_SEED).then_some([12, 16, 24][seed as usize % 3]);
+    let (world_seed, is_paced) = (rng.u64(..), seed >= FIRST_PACED_SEED);
+    let mut setup =
+        Setup { copies, absent_ticks, cores, round_bytes, is_paced, trace, ..Setup::draw(&mut rng) };
+    if is_paced {
+        setup.engine.spare_wait_us =
+            [None, Some(0), Some(5000), Some(100_000), Some(255_000)][seed as usize % 5];
+    }
+    let world = World::new(world_seed, setup);
     world.say(format_args!("{:?}", world.setup));
     world.stage.borrow_mut().mood = Mood::draw(&mut rng);
     world.stage.borrow_mut().mood.is_wide = seed >= FIRST_WIDE_SEED;
     world
 }
 
-pub fn run(world: &mut World) {
+pub fn run(world: &mut World, seed: u64) {
     let befriend = world.script(|vat| {
         let friend = vat.args[0];
         let number = vat.vat_of(friend).number;
@@ -76,6 +88,12 @@ pub fn run(world: &mut World) {
     drop(stage);
 
     let load_us = [300_000, 1_000_000, 3_000_000][world.rng.usize(..3)] * world.setup.copies.min(2) as u64;
+    for _ in 0..if seed < FIRST_SEED_WITH_BATCHES { 0 } else { 2 } {
+        let place = world.rng.usize(..world.roots().len());
+        let Some(till) = tills::Till::open(world, world.roots()[place].1) else { continue };
+        run.memory.borrow_mut().tills.push(till);
+    }
+    run.memory.borrow().tills.iter().for_each(|till| till.plan_bursts(world, load_us));
     run.plan_faults(world, load_us);
     run.plan_clients(world, load_us, 4500);
     run.watch_over(world, load_us);
@@ -155,6 +173,8 @@ impl Run {
                 world.order_retries(kernel);
             }
         }
+        let tills = self.memory.borrow().tills.clone();
+        tills.iter().for_each(|till| till.tend(world));
         world.complete_retirements();
         if self.memory.borrow().is_healed {
             return;

@@ -386,9 +386,22 @@ impl World {
             let incarnation = self.drive(machine, |engine| engine.status().incarnation)?;
             self.operator.has_begun(self.machines[machine].kernel, incarnation);
         }
+        if self.setup.is_paced {
+            self.pace(machine);
+        }
         self.drive(machine, |engine| engine.durable(number))?;
         self.act(machine);
         Ok(())
+    }
+
+    fn pace(&mut self, machine: usize) {
+        let (sync_us, load_percent) = (self.rng.u64(1..=self.setup.sync_us), self.rng.u64(60..=130));
+        let engine = &mut self.leader(machine).engine;
+        engine.note_sync_time(std::time::Duration::from_micros(sync_us));
+        engine.note_load(load_percent);
+        if engine.rests_until().is_some() {
+            self.count("groups of a crowded kernel");
+        }
     }
 
     /// Tells the commit policy that the log has finished writing the records up to this ticket.

@@ -24,6 +24,8 @@ pub struct Setup {
     pub checkpoint_us: u64,
     /// The most work that a kernel does between two looks at its inputs.
     pub budget_us: u64,
+    /// Kernels are told what they need to space their groups.
+    pub is_paced: bool,
     /// With more than one, vats run in rounds.
     pub cores: usize,
     /// The most that the cranks of one round may read and write.
@@ -56,6 +58,7 @@ impl Default for Setup {
             sync_us: 500,
             checkpoint_us: 2000,
             budget_us: 500,
+            is_paced: false,
             cores: 1,
             round_bytes: usize::MAX,
             cold_percent: 0,

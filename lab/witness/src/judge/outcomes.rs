@@ -83,6 +83,21 @@ fn was_open_in_a_copy(facts: &Facts, call: &Call, answered_ms: u64) -> bool {
         .any(|dead_ms| call.request.calls().any(|it| it.sent_ms <= dead_ms && !it.answer.is_refusal()))
 }
 
+/// The same for a vat's call, at any kernel on its way.
+fn was_waiting_in_a_copy(facts: &Facts, call: &Call, heard_ms: u64) -> bool {
+    let (Some((sender, _, errand)), Some(sent)) =
+        (call.sender, facts.find(call.plan.id, |deed| *deed == Deed::Sent))
+    else {
+        return false;
+    };
+    let ends = [facts.calls[&sender].kernel, call.kernel];
+    let faults =
+        facts.record.faults.iter().filter(|it| matches!(it.kind, FaultKind::Move | FaultKind::Restore));
+    faults
+        .filter(|fault| ends.contains(&fault.kernel) || errand.via.contains(&fault.kernel))
+        .any(|fault| fault.dead_ms.is_some_and(|dead_ms| (sent.line.at_ms..=heard_ms).contains(&dead_ms)))
+}
+
 /// Every outcome that anyone was given for the call, and when.
 fn told(facts: &Facts, call: &Call, verdict: &mut Verdict) -> Vec<(Outcome, u64)> {
     let Some(tried) = call.request.outcome().filter(|_| call.sender.is_none()) else {
@@ -90,13 +105,21 @@ fn told(facts: &Facts, call: &Call, verdict: &mut Verdict) -> Vec<(Outcome, u64)
             Deed::Heard(it) | Deed::Overheard(it) | Deed::Failed(it) => Some((it, seen.line.at_ms)),
             _ => None,
         });
-        return outcomes.collect();
+        // These faults lose no history, so such a call must pass every check of one that did not run.
+        let undoubted = |(outcome, at_ms)| match outcome {
+            Outcome::Rejected(code, InDoubt)
+                if code != STATE_LOST && was_waiting_in_a_copy(facts, call, at_ms) =>
+            {
+                (Outcome::Rejected(code, DidNotRun), at_ms)
+            }
+            _ => (outcome, at_ms),
+        };
+        return outcomes.map(undoubted).collect();
     };
     let outcome = match &tried.answer {
         Answer::Error(error) => {
             let detailed = error.state_lost.map(|lost| json!({&error.code: {"state_lost": lost}}));
             let code = serde_json::from_value(detailed.unwrap_or_else(|| json!(error.code))).ok();
-            // These faults lose no history, so such a call must pass every check of one that did not run.
             let is_doubted = |code| {
                 error.effect == InDoubt
                     && code != STATE_LOST

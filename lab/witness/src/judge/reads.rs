@@ -96,9 +96,11 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     let kept =
         BTreeMap::from_iter(record.lives.iter().flat_map(|life| &life.settlements).map(|it| (&it.id, it)));
     for (kernel, ledger) in ledgers.iter().enumerate() {
-        let mut faults = record.faults.iter().filter(|it| it.kernel == kernel);
-        let has_recovered = faults.any(|it| matches!(it.kind, FaultKind::Move | FaultKind::Restore));
-        ledger.judge_lines(has_recovered, verdict);
+        let faults = record.faults.iter().filter(|it| it.kernel == kernel);
+        let recoveries = faults
+            .filter(|it| matches!(it.kind, FaultKind::Move | FaultKind::Restore))
+            .map(|it| it.from_ms..=it.put_right_ms.unwrap_or(it.until_ms));
+        ledger.judge_lines(&Vec::from_iter(recoveries), verdict);
     }
     for request in settlements.values() {
         let Ask::Settle { id, legs, timeout_ms, .. } = &request.ask else { continue };
@@ -201,10 +203,13 @@ impl<'a> Ledger<'a> {
     }
 
     /// A line that a recovery wrote states no balance.
-    fn judge_lines(&self, has_recovered: bool, verdict: &mut Verdict) {
+    fn judge_lines(&self, recoveries: &[RangeInclusive<u64>], verdict: &mut Verdict) {
         for (place, line) in self.lines.iter().enumerate() {
             let (sum, example) = (self.sums[place], || format!("{line:?}"));
-            let adds_up = line.balance.map_or(has_recovered, |balance| balance == sum) && sum >= 0;
+            let may_be_recovered = recoveries
+                .iter()
+                .any(|it| self.asked_ms[place] <= *it.end() && *it.start() <= self.known_ms[place]);
+            let adds_up = line.balance.map_or(may_be_recovered, |balance| balance == sum) && sum >= 0;
             verdict.require(Money, "each line has its balance, and none is overdrawn", adds_up, example);
             let is_in_turn = self.asked_ms[place] <= self.known_ms[place];
             verdict.require(Money, "lines are in the order of real time", is_in_turn, example);

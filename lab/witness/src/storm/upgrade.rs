@@ -1,4 +1,4 @@
-//! A rolling upgrade of the program, as `docs/reference/operations.md` gives it, with faults between its steps.
+//! A rolling upgrade of the program, as `docs/reference/upgrading.md` gives it, with faults between its steps.
 
 use std::{path::PathBuf, time::Duration};
 

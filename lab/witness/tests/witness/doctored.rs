@@ -65,6 +65,9 @@ pub const ANY_RECORD: &[Doctoring] = &[
         line(it, is_fulfilled).deed = heard(Code::Overdue, Effect::InDoubt)
     }),
     ("only a lost disk leaves doubt", doubt_a_call_that_no_copy_held),
+    ("only a lost disk leaves doubt", |it| {
+        replace(it, heard(Code::Threw, Effect::DidNotRun), heard(Code::Threw, Effect::InDoubt));
+    }),
     ("only a lost disk breaks a call", |it| line(it, is_fulfilled).deed = heard(STATE_LOST, Effect::InDoubt)),
     ("a dropped resolver gives Abandoned", |it| {
         replace(it, heard(Code::Abandoned, Effect::Ran), heard(Code::Overdue, Effect::Ran));
@@ -182,6 +185,12 @@ pub const ANY_RECORD: &[Doctoring] = &[
     }),
     ("each line has its balance, and none is overdrawn", |it| {
         *it.lives[0].statement[0].balance.get_or_insert(0) += 1
+    }),
+    // A move does not excuse a line that was known before it.
+    ("each line has its balance, and none is overdrawn", |it| {
+        let (kind, kernel, from_ms) = (FaultKind::Move, it.lives[0].kernel, it.requests[0].began_ms());
+        it.faults.push(Fault { kind, kernel, from_ms, dead_ms: None, until_ms: from_ms, put_right_ms: None });
+        it.lives[0].statement[0].balance = None;
     }),
     ("lines are in the order of real time", |it| it.lives[0].statement[ACCOUNTS as usize..].reverse()),
     ("no settlement times out early", |it| refund_all(it, |_| "timed out".into())),

@@ -8,15 +8,18 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Bank, Note, OrderKey, THE_HUB, switch, waits};
 use crate::{
-    MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, check_text, companion, declare_rows, for_now,
+    MAX_TEXT_BYTES, PATIENCE, SLICE_ROWS, check_text, companion, declare_rows, for_now, has_code,
     hub::SwitchCalls,
-    messages::{Checked, Likeness, Relayed, Side},
+    messages::{Checked, Found, Likeness, Relayed, Side},
     ms_since,
-    parts::MOST_LISTED,
+    parts::{MOST_LISTED, pack},
     refusal,
 };
 
 const TAKEN: &str = "alias_taken";
+const NO_ALIAS: &str = "no_alias";
+/// Of the names in one message that do not match. To tell how close one is takes long.
+const MOST_COMPARED: usize = 16;
 const MOST_AT_ONCE: usize = 1000;
 /// The share of a name's letters that a close match has right.
 const CLOSE: f64 = 0.8;
@@ -327,28 +330,37 @@ impl Bank {
     }
 
     /// A list that cannot be read gets an empty one, since the others may be other banks'.
-    pub(super) fn accounts_of(&self, lists: &[Bytes]) -> Vec<Vec<Option<u64>>> {
+    pub(super) fn accounts_of(&self, lists: &[Bytes]) -> Vec<Bytes> {
         let read =
             |list| postcard::from_bytes::<Vec<Sought<'_>>>(list).ok().filter(|it| it.len() <= MOST_LISTED);
         let lists = Vec::from_iter(lists.iter().map(|it| read(it).unwrap_or_default()));
         let holders = self.aliases.get_many(lists.iter().flatten().map(|it| key(it.0).unwrap_or_default()));
         vatkeep_sdk::declare_items(holders.len());
-        let mut holders = holders.into_iter();
-        let mut account = |&(alias, given): &Sought<'_>| {
-            let Holder(account, name, reveal) =
-                holders.next().flatten().or_else(|| self.holder(alias).ok())?;
+        let (mut holders, mut comparisons) = (holders.into_iter(), 0..MOST_COMPARED);
+        let mut find = |&(alias, given): &Sought<'_>| {
+            let holder = match holders.next().flatten().map_or_else(|| self.holder(alias), Ok) {
+                Ok(holder) => holder,
+                Err(error) if has_code(&error, &[NO_ALIAS]) => return Found::NoAlias,
+                Err(_) => return Found::Unsaid,
+            };
             let may_match =
-                |given| reveal != Reveal::Nothing && check_text("", given, MAX_TEXT_BYTES).is_ok();
-            given.is_none_or(|given| may_match(given) && is_match(given, &name)).then_some(account)
+                |given| holder.2 != Reveal::Nothing && check_text("", given, MAX_TEXT_BYTES).is_ok();
+            if given.is_none_or(|given| may_match(given) && is_match(given, &holder.1)) {
+                return Found::Account(holder.0);
+            }
+            let checked = comparisons.next().and_then(|_| holder.check(given).ok());
+            checked.map_or(Found::Unsaid, |(_, it)| Found::Another(it.result, it.name))
         };
-        lists.iter().map(|list| list.iter().map(&mut account).collect()).collect()
+        lists.iter().map(|list| pack(&Vec::from_iter(list.iter().map(&mut find)))).collect()
     }
 
     pub(super) fn holder(&self, alias: &str) -> Result<Holder> {
-        self.aliases
-            .get(&self.key_of(alias)?)
-            .ok_or_else(|| refusal("no_alias", format!("that bank has no alias `{alias}`")))
+        self.aliases.get(&self.key_of(alias)?).ok_or_else(|| no_alias(alias))
     }
+}
+
+pub(super) fn no_alias(alias: &str) -> Error {
+    refusal(NO_ALIAS, format!("that bank has no alias `{alias}`"))
 }
 
 /// Sends a load to the log. Returns its number, and the log's answer.

@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Bank, Kept, Order, Payment, THE_HUB,
     intake::{self, Arrival},
-    trips::{Next, Trip},
+    trips::Trip,
 };
 use crate::{
     messages::{End, Outcome, Status},
@@ -35,8 +35,10 @@ pub(super) struct Forwarding {
 #[derive(Clone)]
 enum Job {
     Forward(Forwarding),
-    /// Its call was cancelled.
+    /// One that has no call of its own.
     Carry(Trip),
+    /// The lots that wait from this one on, and when they are to leave.
+    Release(u64, Moment),
 }
 
 #[object(name = "Clerk", compact)]
@@ -70,16 +72,22 @@ impl Clerk {
                 take_ends(&mut parts, &mut open).into_iter().for_each(|(sending, end)| resolve(sending, end));
                 (!open.is_empty()).then_some(Job::Forward(Forwarding { parts, open }))
             }
-            Some(Job::Carry(trip)) => {
-                trip.wait(bank).await;
-                match bank.update(|it| it.carry_on(bank, &trip)) {
-                    Next::Wait(trip) => Some(Job::Carry(trip)),
-                    Next::End(_) => None,
-                }
+            Some(Job::Carry(trip)) => tail!(Self::carry(this, trip)),
+            Some(Job::Release(first, due)) => {
+                sleep_until(due).await;
+                return bank.update(|it| it.end_gap(bank, first));
             }
             None => None,
         };
         next.inspect(|job| begin(bank, job.clone()));
+    }
+
+    async fn carry(this: Ref<Self>, trip: Trip) {
+        let bank = this.read(|it| it.bank);
+        trip.wait(bank).await;
+        if let Some(trip) = bank.update(|it| it.carry_on(bank, &trip)).into_trip() {
+            tail!(Self::carry(this, trip));
+        }
     }
 }
 
@@ -93,6 +101,10 @@ pub(super) fn forward(bank: Ref<Bank>, forwarding: Forwarding) {
 
 pub(super) fn carry(bank: Ref<Bank>, trip: Trip) {
     begin(bank, Job::Carry(trip));
+}
+
+pub(super) fn release(bank: Ref<Bank>, first: u64, due: Moment) {
+    begin(bank, Job::Release(first, due));
 }
 
 impl Bank {

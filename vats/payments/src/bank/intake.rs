@@ -6,14 +6,14 @@ use super::{
     Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases, funds_if_any, log,
     orders::{self, SETTLING, other_terms, outwait, paid_and_pruned, paid_before, refunded_before, send},
     requests, returns,
-    sendings::{IdState, await_id, prospect},
+    sendings::{IdState, await_id, id_state, prospect},
     turns,
 };
 use crate::{
     MAX_ID_BYTES, Refusal, check_text,
     companion::{be_informed, catch_up},
     has_code,
-    messages::{ALONE, Likeness, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status},
+    messages::{ALONE, Checked, Likeness, Mode, Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, Status},
     refusal, under_way,
 };
 
@@ -44,13 +44,17 @@ impl Bank {
     pub(super) fn are_new(&self, keys: &[OrderKey]) -> Vec<bool> {
         let (orders, arriving, voided) =
             (self.orders.get_many(keys), self.arriving.get_many(keys), self.voided.get_many(keys));
+        let details = self.have_details(keys);
         (0..keys.len())
-            .map(|it| orders[it].is_none() && arriving[it].is_none() && voided[it].is_none())
+            .map(|it| orders[it].is_none() && arriving[it].is_none() && voided[it].is_none() && !details[it])
             .collect()
     }
 
     /// An order that was refused may be given anew. One that is pending is sent again, as is one that is [paid already](Self::is_paid_unseen).
     pub(super) fn repeat_of(&self, order: &Order) -> Option<Result<Payment>> {
+        if let Some(conflict) = self.conflict_with_details(&order.key()) {
+            return Some(Err(conflict));
+        }
         let kept = self
             .stored(&order.key())
             .filter(|it| it.payment.is_open() || it.payment.outcome.is_final())
@@ -109,7 +113,11 @@ async fn resolve(bank: Ref<Bank>, order @ Order { to, name, .. }: &Order) -> Res
     };
     let (payee, checked) = aliases::look_up(bank, to, name.as_deref(), Some(&order.key())).await?;
     let Some(name) = name.as_ref().filter(|_| checked.result != Likeness::Match) else { return Ok(payee) };
-    Err(match (checked.result, checked.name) {
+    Err(wrong_name(to, name, checked))
+}
+
+pub(super) fn wrong_name(to: &str, name: &str, checked: Checked) -> Error {
+    match (checked.result, checked.name) {
         (Likeness::Unchecked, _) => {
             refusal("name_unchecked", format!("the bank of `{to}` does not check its name"))
         }
@@ -117,7 +125,7 @@ async fn resolve(bank: Ref<Bank>, order @ Order { to, name, .. }: &Order) -> Res
             refusal("name_mismatch", format!("`{to}` is in the name of `{held}`, not `{name}`"))
         }
         (_, None) => refusal("name_mismatch", format!("`{to}` is not in the name of `{name}`")),
-    })
+    }
 }
 
 /// The payment that an order asks for. A repeat of a pending one keeps its payee, though the alias may have moved.
@@ -169,6 +177,10 @@ pub(super) async fn receive(
     ensure!(order.details.is_none(), "a payroll's row has no `details`");
     let (key, until) = (&order.key(), Moment::now() + ARRIVAL);
     this.update(|bank| {
+        // Orders that need no look-up leave in the order in which they came.
+        if matches!(order.to, Payee::Account { .. }) {
+            bank.release_lots(this);
+        }
         bank.spill(key);
         bank.arrive(key, until);
     });
@@ -252,6 +264,15 @@ async fn pay_as(this: Ref<Bank>, order: &Order, mut kept: Kept, arrival: Arrival
     let may_queue = order.queue.is_some()
         && matches!(await_id(this, key).await?, IdState::Unused | IdState::Held)
         && funds_if_any(this, order.account).await?.is_some();
+    // Past its deadline it would be called expired, whatever had refunded its ID before.
+    let is_unknown = || this.read(|bank| bank.order(key).is_none() && bank.repeat_of(order).is_none());
+    if order.deadline.is_some()
+        && is_unknown()
+        && id_state(this, key).await? == IdState::Refunded
+        && is_unknown()
+    {
+        return Err(refunded_before(&order.id));
+    }
     arrival.check()?;
     let (repeat, ended, is_voided) =
         this.read(|bank| (bank.repeat_of(order), bank.known_outcome(key), bank.voided.contains(key)));

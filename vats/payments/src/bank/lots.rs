@@ -2,7 +2,7 @@
 //!
 //! | Row | Is written | Has |
 //! |---|---|---|
-//! | Terms | Once | Each order as it was given |
+//! | Terms | Once, and again if later lots [leave with it](super::pace) | Each order as it was given |
 //! | Progress | By each crank that changes any of them | How far each has come, its payee's account, and its long waits |
 //! | Ends | Once for each such crank that ends some | Which those were, by the time, for pruning |
 //!
@@ -14,6 +14,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Bank, Kept, Order, OrderKey, Payee, Payment, THE_HUB,
+    trips::Client,
     waits::{LOOK_UP, RELAY, SETTLE, Wait},
 };
 use crate::{
@@ -169,6 +170,9 @@ pub(super) struct Lots {
     /// By a time and a serial number: a lot, and the places that ended then.
     #[map(name = "lot_ends")]
     ends: Map<(Time, u64), (u64, Bytes)>,
+    /// Those that have yet to [leave](super::pace), each with its client.
+    #[map(name = "waiting_lots")]
+    pub waiting: Map<u64, Client>,
     /// The answer to each spilled order's sending, until its trip has taken that up.
     #[map(name = "lot_sendings")]
     sendings: Map<u64, (Promise<Status>, Resolver<Status>)>,
@@ -184,6 +188,25 @@ impl Lots {
         if lot.progress.iter().any(Progress::is_open) {
             self.terms.insert(&lot.number, &pack(&lot.terms));
         }
+    }
+
+    /// Moves the orders of later lots to the end of this one. None of them has left.
+    pub fn merge<'a>(&mut self, lot: &mut Lot<'a>, later: Vec<Lot<'a>>) {
+        if later.is_empty() {
+            return;
+        }
+        let first = lot.progress.len();
+        for rows in [&mut self.terms, &mut self.progress] {
+            rows.set_many(later.iter().map(|it| (it.number, None::<Bytes>)));
+        }
+        for Lot { terms, progress, .. } in later {
+            lot.terms.slips.extend(terms.slips);
+            lot.progress.extend(progress);
+        }
+        let has_entry = |nth: &usize| lot.progress[*nth].is_open() && !lot.progress[*nth].is_spilled;
+        let moved = (first..lot.progress.len()).filter(has_entry);
+        self.index.set_many(moved.map(|nth| (lot.terms.slips[nth].index_key(), Some(lot.number_of(nth)))));
+        self.terms.insert(&lot.number, &pack(&lot.terms));
     }
 
     pub fn terms(&self, lot: u64) -> Bytes {
@@ -219,6 +242,13 @@ impl Lots {
 
     pub fn has(&self, key: &OrderKey) -> bool {
         self.place_of(key).is_some()
+    }
+
+    pub fn have(&self, keys: &[OrderKey]) -> impl Iterator<Item = bool> {
+        self.index
+            .get_many(keys.iter().map(|(account, id)| (id.clone(), *account)))
+            .into_iter()
+            .map(|it| it.is_some())
     }
 
     fn place_of(&self, (account, id): &OrderKey) -> Option<(u64, usize)> {

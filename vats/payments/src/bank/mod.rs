@@ -4,6 +4,7 @@ mod aliases;
 mod backlog;
 mod clerk;
 mod core;
+mod crowding;
 mod errand;
 mod history;
 mod hubs;
@@ -15,6 +16,7 @@ mod lots;
 mod meanings;
 mod notices;
 mod orders;
+mod pace;
 mod payrolls;
 mod pruning;
 mod queue;
@@ -62,7 +64,7 @@ pub use waits::Evidence;
 
 use crate::{
     MAX_ID_BYTES, PATIENCE, Page, answer, check_address, check_text,
-    companion::{self, Companion, Deed, Place, Reading, be_informed, catch_up},
+    companion::{self, Companion, Deed, Place, Reading, Sketch, be_informed, catch_up},
     hub::{self, Netted, Switch, SwitchCalls, Window},
     is_lasting,
     messages::{Checked, Demand, Mode, Outcome, RequestState, Side},
@@ -97,7 +99,7 @@ pub struct Bank {
     deadlines: Map<(u64, Time, u64), String>,
     /// Each account with an open order has an errand, which this wakes.
     watched: Map<u64, (Promise<()>, Resolver<()>)>,
-    /// These three are kept for ever: the account that each request has come to, the ID, account and amount of each of this
+    /// These three are kept for ever, or until they [lapse](lapsing): the account that each request has come to, the ID, account and amount of each of this
     /// bank's own that was paid, and the orders that must never be.
     payers: Map<String, u64>,
     paid_requests: Map<(String, u64, i64), ()>,
@@ -112,6 +114,9 @@ pub struct Bank {
     /// IDs that have yet to end, and were given with several references. An escrow compares none, so only the line says which was paid.
     #[map(name = "contested")]
     contested: Map<OrderKey, ()>,
+    /// The pending orders that `cancel` is voiding.
+    #[map(name = "cancelling")]
+    cancelling: Map<OrderKey, ()>,
     /// Those of each order that has yet to end, newest first.
     #[map(name = "sendings")]
     sendings: Map<OrderKey, Vec<sendings::Sending>>,
@@ -124,7 +129,7 @@ pub struct Bank {
     /// Those of them that one may have had.
     #[map(name = "unanswered")]
     unanswered: Map<String, ()>,
-    /// These six are kept for ever too. The terms and the end of each request that has been pruned.
+    /// So are these six. The terms and the end of each request that has been pruned.
     #[map(name = "pruned_requests")]
     pruned_requests: Map<String, RequestStatus>,
     /// The bank that paid each request.
@@ -168,7 +173,7 @@ pub struct Bank {
     /// The first turn of those that have joined each account's queue since its errand last looked.
     #[map(name = "newcomers")]
     newcomers: Map<u64, Turn>,
-    /// The split-off account that each request was passed on to. It is kept for ever.
+    /// The split-off account that each request was passed on to. It is kept until that lapses.
     #[map(name = "passed_on")]
     passed_on: Map<String, u64>,
     /// The long ones of each order.
@@ -199,6 +204,11 @@ pub struct Bank {
     /// What each note of a dated payroll or ID is about, by the time at which it [lapses](lapsing) and the note's ID.
     #[map(name = "lapsing")]
     lapsing: Map<(Time, u64), lapsing::Subject>,
+    /// Each dated request, until it lapses.
+    #[map(name = "filed_requests")]
+    filed_requests: Map<lapsing::RequestName, lapsing::Filed>,
+    #[serde(default, rename = "request_floor")]
+    request_floor: lapsing::Floor,
     serial: u64,
     /// Whether those two cover the lines that version 0.6 read, and until then the last that they do.
     #[serde(default, rename = "has_indexed")]
@@ -219,6 +229,10 @@ pub struct Bank {
     backlog: backlog::Backlog,
     #[serde(default, rename = "clearing")]
     clearing: Option<Ref<Clearing>>,
+    #[serde(default, rename = "pace")]
+    pace: pace::Pace,
+    #[serde(default, rename = "crowding")]
+    crowding: crowding::Crowding,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -242,6 +256,8 @@ pub(crate) enum Note {
     JoinScheme(String, Vec<String>),
     /// Its settlement account.
     Core(u64),
+    /// Any request that is dated up to this time may have [lapsed](lapsing).
+    RequestsLapsed(u64),
 }
 
 impl Companion for Bank {
@@ -267,6 +283,7 @@ impl Companion for Bank {
             }
             Note::Load(load, rows) => self.take_load(load, &rows),
             Note::PassedOn(id, account) => self.passed_on.insert(&id, &account),
+            Note::RequestsLapsed(date) => self.raise_request_floor(Time(date)),
             Note::Core(account) => self.take_core(account),
             Note::Void(key) | Note::Cancelled(key) => {
                 self.voided.insert(&key, &());
@@ -280,6 +297,9 @@ impl Companion for Bank {
     }
 
     fn see_note(&mut self, note: &Note, id: u64) {
+        if self.place.is_new() {
+            self.note_predecessor();
+        }
         self.file_note(note, id);
     }
 
@@ -359,6 +379,7 @@ impl Vat for Bank {
             lots: Lots::default(),
             arriving: Map::new(),
             contested: Map::new(),
+            cancelling: Map::new(),
             sendings: Map::new(),
             addresses: Map::new(),
             unpresented: Map::new(),
@@ -380,6 +401,8 @@ impl Vat for Bank {
             spelt: None,
             backlog: backlog::Backlog::Nothing,
             clearing: None,
+            pace: pace::Pace::default(),
+            crowding: crowding::Crowding::default(),
             spellings: Map::new(),
             payroll_payers: Map::new(),
             surveys: Map::new(),
@@ -391,6 +414,8 @@ impl Vat for Bank {
             packed_rows: Map::new(),
             left: Map::new(),
             lapsing: Map::new(),
+            filed_requests: Map::new(),
+            request_floor: lapsing::Floor::default(),
             listed_ledgers: Map::new(),
             noted: Map::new(),
             wants: Map::new(),
@@ -429,7 +454,7 @@ impl Vat for Bank {
             "sweep" => call.target.cast::<Clearing>().wake_at_group_end(),
             "revive" => call.target.cast::<Reviver>().wake_at_group_end(),
             "serve" => call.target.cast::<Clerk>().wake_at_group_end(),
-            "paying_many" => clerk::carry(this, call.args.take("trip")?),
+            "paying_many" | "carry" => clerk::carry(this, call.args.take("trip")?),
             "paying" => {
                 clerk::carry(this, call.args.take::<Trip>("trip")?.without_client());
                 return Ok(Reply::new(&Promise::<Payment>::rejected(crate::cancelled("pay"))));
@@ -491,10 +516,10 @@ impl Bank {
         if order.details.is_some() {
             return core::pay(this, &order).await;
         }
-        if let Some(trip) =
-            this.update(|bank| bank.begin_trip(this, [(0, &order)].into_iter(), Client::Caller))
-        {
-            tail!(Self::paying(this, trip));
+        match this.update(|bank| bank.begin_trip(this, [(0, &order)].into_iter(), Client::Caller)) {
+            Next::Wait(trip) => tail!(Self::paying(this, trip)),
+            Next::End(None) => {}
+            end => return Ok(end.into_answer()),
         }
         let take = async |arrival| intake::pay(this, &order, arrival).await;
         Ok(Eventual::Now(match payrolls::is_row(&order) {
@@ -593,7 +618,7 @@ impl Bank {
         limit: Option<usize>,
     ) -> Result<Page<Payment, String>> {
         catch_up(this).await?;
-        log::show_page(this, this.read(|bank| bank.list_queue(account, after.as_deref(), limit))?).await
+        log::show_page(this, queue::list(this, account, after.as_deref(), limit).await?).await
     }
 
     /// Ends a queued payment. If it has been paid first, the answer says so.
@@ -862,6 +887,19 @@ impl Counter {
     }
 
     /// For the kernel.
+    pub async fn revive_sketch(this: Ref<Self>, sketch: Sketch) -> Result<Option<Ref<BankReader>>> {
+        vatkeep_sdk::check_is_kernel()?;
+        tail!(Self::redraw(this, sketch))
+    }
+
+    async fn redraw(this: Ref<Self>, sketch: Sketch) -> Result<Option<Ref<BankReader>>> {
+        match companion::redraw(this.read(|it| it.bank), &sketch, |it: &BankReader| it.of.1).await? {
+            Some(deed) => tail!(Self::give_again(this, deed)),
+            None => tail!(Self::redraw(this, sketch)),
+        }
+    }
+
+    /// For the kernel.
     pub async fn draw_deed(this: Ref<Self>, given: Ref<BankReader>) -> Result<()> {
         vatkeep_sdk::check_is_kernel()?;
         tail!(Self::draw_when_ready(this, given))
@@ -890,18 +928,18 @@ impl Counter {
         called_by_hub(this).await?.read(|bank| bank.holder(&alias)?.check(name.as_deref()))
     }
 
-    /// The account of each alias in these packed lists, if it has one, and any name that is given matches.
-    pub async fn resolve_all(this: Ref<Self>, lists: Vec<Bytes>) -> Result<Vec<Vec<Option<u64>>>> {
+    /// For each packed list of aliases, a packed list of what it has found.
+    pub async fn resolve_all(this: Ref<Self>, lists: Vec<Bytes>) -> Result<Vec<Bytes>> {
         Ok(called_by_hub(this).await?.read(|bank| bank.accounts_of(&lists)))
     }
 
-    /// Takes a letter from the bank that the hub calls `from`. One that comes during a restore is sent again.
-    pub fn deliver(&self, from: String, letter: Bytes) -> Result<Bytes> {
+    /// Takes a letter from the bank that the hub calls `from`, to this one's name there. One that comes during a restore is sent again.
+    pub fn deliver(&self, from: String, letter: Bytes, to: Option<String>) -> Result<Bytes> {
         if !self.bank.read(|bank| bank.place.is_informed()) {
             return Err(crate::for_now("unavailable", "that bank was restored, and waits for its directory"));
         }
         check_is_hub(self.bank, caller())?;
-        core::receive(self.bank, &from, &letter)
+        core::receive(self.bank, (&from, &to), &letter)
     }
 
     pub async fn present(this: Ref<Self>, from: String, demand: Demand) -> Result<RequestState> {

@@ -186,10 +186,16 @@ pub(super) async fn with_known_terms(payment: Payment) -> Result<Payment> {
 
 impl Bank {
     /// Records what has become of a payment. The first final outcome stands.
-    pub(super) fn end_order(
+    pub(super) fn end_order(&mut self, sent: &Kept, status: Status) -> Payment {
+        self.end_as(sent, status, false)
+    }
+
+    /// If `sent` is as its line has it, no search is needed. One crank reads thousands of lines.
+    fn end_as(
         &mut self,
         sent: &Kept,
         Status { outcome, mut code, mut reason }: Status,
+        is_line: bool,
     ) -> Payment {
         let (key, terms) = (sent.payment.key(), |it: &Kept| (it.payment.payee.clone(), it.payment.amount));
         let earlier = self.take_up(&key).filter(|it| it.payment.is_open() || it.payment.outcome.is_final());
@@ -200,6 +206,8 @@ impl Bank {
         if kept.payment.outcome.is_final() {
             return kept.payment;
         }
+        let is_cancelled = self.cancelling.remove(&key).is_some();
+        // No ledger keeps why an ID was voided, so only the record of the order that asked for that says.
         if code.as_deref() == Some(VOIDED)
             || code.as_deref() == Some(REFUNDED_BEFORE)
                 && kept.payment.is_open()
@@ -208,12 +216,15 @@ impl Bank {
             let (its, why) = match &kept.payment {
                 Payment { deadline: Some(deadline), .. } if *deadline <= now() => (EXPIRED, TIME_IS_UP),
                 Payment { outcome: Outcome::Requested, .. } => (DECLINED, "its payer declined it"),
-                _ => ("cancelled", "it was cancelled"),
+                payment if payment.is_open() || is_cancelled => ("cancelled", "it was cancelled"),
+                _ => (REFUNDED_BEFORE, "its ID has been refunded"),
             };
             (code, reason) = (Some(its.to_owned()), Some(why.to_owned()));
         }
         let is_contested = !is_another && self.contested.remove(&key).is_some();
-        if outcome == Outcome::Committed && (is_contested || !kept.payment.is_open()) {
+        if is_line {
+            kept.payment.reference.clone_from(&sent.payment.reference);
+        } else if outcome == Outcome::Committed && (is_contested || !kept.payment.is_open()) {
             self.known_outcome(&key).inspect(|paid| kept.payment.reference.clone_from(&paid.reference));
         }
         let was_open = kept.payment.is_open();
@@ -266,7 +277,7 @@ impl Bank {
         {
             // A repeat with another reference may be the one that was paid.
             let kept = Kept { payment: Payment { reference: reference.clone(), ..kept.payment }, ..kept };
-            self.end_order(&kept, Status { outcome: Outcome::Committed, code: None, reason: None });
+            self.end_as(&kept, Status { outcome: Outcome::Committed, code: None, reason: None }, true);
         }
     }
 
@@ -280,6 +291,7 @@ impl Bank {
         if self.orders.get(key).is_some_and(|kept| !kept.payment.is_open()) && !self.is_in_doubt(key) {
             self.orders.remove(key);
             self.contested.remove(key);
+            self.cancelling.remove(key);
             self.unrecorded.remove(&log::of_order(key));
             self.sendings.remove(key);
             self.waits.remove(key);
@@ -330,7 +342,9 @@ impl Bank {
                 Ok(answer)
             }));
             if !open.is_empty() {
-                let call = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).transfer_all(transfers);
+                let call = granted::<Switch>(&hub, hub::GRANT)
+                    .with_expiry(PATIENCE)
+                    .transfer_all(crate::parts::pack(&transfers));
                 clerk::forward(this, Forwarding { parts: Parts::of(call), open });
             }
         }
@@ -530,12 +544,19 @@ async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: 
     }
     let unknown = || refusal("no_payment", format!("account {account} has no payment or request `{id}`"));
     let kept = bank.read(|bank| bank.order(key)).ok_or_else(unknown)?;
+    let mark = |bank: &mut Bank| {
+        if mode == Mode::Void && !kept.payment.is_open() {
+            bank.cancelling.insert(key, &());
+        }
+    };
+    bank.update(mark);
     match send(bank, &kept, mode).await {
         // No hub takes it, so it ends here.
         Err(error)
             if mode == Mode::Void && is_lasting(&error) && !has_code(&error, &[PAID_BEFORE, TOO_OLD]) =>
         {
             Ok(bank.update(|bank| {
+                mark(bank);
                 let payment = bank.end_order(&kept, refund(VOIDED));
                 bank.record(&log::of_order(key));
                 payment
@@ -571,12 +592,18 @@ async fn look_up(bank: Ref<Bank>, key: &OrderKey) -> Result<(Option<Payment>, Id
             TOO_OLD,
             format!("`{}` is among the IDs that were forgotten, so it may have been paid", key.1),
         )),
+        (None, IdState::Unused) if let Some((_, own)) = super::requests::parts(&key.1) => {
+            bank.read(|bank| bank.check_not_lapsed(own)).map(|()| (None, state))
+        }
         _ => Ok((payment, state)),
     }
 }
 
 pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Result<Option<Payment>> {
     check_text("an ID", &key.1, MAX_ID_BYTES)?;
+    if let Some(ended) = bank.read(|bank| bank.stored(key)).filter(|it| it.payment.outcome.is_final()) {
+        return Ok(Some(ended.payment));
+    }
     let until = Moment::now() + PATIENCE;
     let outcome = || bank.read(|bank| bank.order(key).map(|kept| kept.payment.outcome));
     let must_wait = || {

@@ -393,13 +393,16 @@ fn may_be_paying((account, id): &OrderKey) -> Error {
     for_now("under_way", format_args!("account {account} may be paying this payee, under the ID `{id}`"))
 }
 
-/// Frees the payee of a pending row that has done nothing. The hub's answer counts as that of a sending.
+/// Frees the ID of a pending order that has done nothing, and a row's payee. The hub's answer counts as that of a sending.
 pub(super) async fn probe(bank: Ref<Bank>, key @ (account, id): &OrderKey) {
     let is_stranded = || bank.read(|bank| bank.is_stranded(key));
-    if payroll_of(id).is_some()
-        && be_informed(bank).await.is_ok()
+    let find_hub = async || match payroll_of(id) {
+        Some(_) => surveyed_hub(bank, PROBING).await.ok(),
+        None => bank.read(|bank| bank.hub.clone()),
+    };
+    if be_informed(bank).await.is_ok()
         && is_stranded()
-        && let Ok(hub) = surveyed_hub(bank, PROBING).await
+        && let Some(hub) = find_hub().await
         && id_state(bank, key).await == Ok(IdState::Unused)
         && is_stranded()
     {

@@ -4,9 +4,9 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Bank, Kept, Payment, errand::Task, log, parse_cursor, service::Service};
-use crate::{Page, messages::Outcome};
+use crate::{Page, SLICE_ROWS, messages::Outcome, page_rows};
 
-const FURTHEST_DEADLINE: Duration = Duration::from_secs(366 * 24 * 3600);
+pub(super) const FURTHEST_DEADLINE: Duration = Duration::from_secs(366 * 24 * 3600);
 /// The start of 2020. A smaller number is a span, or in seconds.
 pub(super) const EARLIEST_TIME: Time = Time(1_577_836_800_000);
 
@@ -115,15 +115,32 @@ impl Bank {
         queue.filter_map(|(turn, id)| Some((turn, self.orders.get(&(turn.0, id))?)))
     }
 
-    pub(super) fn list_queue(
-        &self,
-        account: u64,
-        after: Option<&str>,
-        limit: Option<usize>,
-    ) -> Result<Page<Payment, String>> {
-        let (rank, serial) = after.map_or(Ok((0, 0)), parse_cursor)?;
-        let all =
-            self.queue_after((account, rank, serial)).filter(|(_, it)| !self.is_paid_unseen(&it.payment));
-        Ok(Page::of(all.map(|((_, rank, serial), kept)| (format!("{rank}-{serial}"), kept.payment)), limit))
+    /// Those of a slice that are unpaid, and the turn at which it ended, if it was full.
+    fn slice_of_queue(&self, after: Turn, most: usize) -> (Vec<(String, Payment)>, Option<Turn>) {
+        let slice = Vec::from_iter(self.queue_after(after).take(most));
+        let end = slice.get(most - 1).map(|(turn, _)| *turn);
+        let unpaid = slice.into_iter().filter(|(_, it)| !self.is_paid_unseen(&it.payment));
+        (unpaid.map(|((_, rank, serial), kept)| (format!("{rank}-{serial}"), kept.payment)).collect(), end)
+    }
+}
+
+/// Each order is sought on the shelf, so a crank takes only a slice.
+pub(super) async fn list(
+    bank: Ref<Bank>,
+    account: u64,
+    after: Option<&str>,
+    limit: Option<usize>,
+) -> Result<Page<Payment, String>> {
+    let (rank, serial) = after.map_or(Ok((0, 0)), parse_cursor)?;
+    let (mut rows, mut after, wanted) = (Vec::new(), (account, rank, serial), page_rows(limit) + 1);
+    loop {
+        let most = (wanted - rows.len()).min(SLICE_ROWS + 1);
+        let (slice, end) = bank.read(|bank| bank.slice_of_queue(after, most));
+        rows.extend(slice);
+        let Some(end) = end.filter(|_| rows.len() < wanted) else {
+            return Ok(Page::of(rows.into_iter(), limit));
+        };
+        after = end;
+        sleep(Duration::ZERO).await;
     }
 }

@@ -61,6 +61,10 @@ pub(super) fn parts(id: &str) -> Option<(&str, &str)> {
     id.strip_prefix(PREFIX)?.split_once('~')
 }
 
+pub(super) fn id_at_payer(bank: &str, id: &str) -> String {
+    format!("{PREFIX}{bank}~{id}")
+}
+
 pub(super) fn check_is_request(id: &str) -> Result<()> {
     ensure!(parts(id).is_some(), "give the ID as `requests` lists it, which begins with `{PREFIX}`");
     Ok(())
@@ -147,7 +151,7 @@ pub(super) async fn receive(
     catch_up(this).await?;
     let origin = demand.sender.clone().map(|sender| (sender, demand.id.clone()));
     let from = &this.read(|bank| bank.first_names.get(origin.as_ref()?)).unwrap_or_else(|| from.to_owned());
-    let id = format!("{PREFIX}{from}~{}", demand.id);
+    let id = id_at_payer(from, &demand.id);
     check_text("an ID", &id, MAX_ID_BYTES)?;
     demand.name.as_deref().map(|name| check_text("a name", name, MAX_TEXT_BYTES)).transpose()?;
     check_deadline(demand.expires)?;
@@ -168,8 +172,10 @@ pub(super) async fn receive(
     let key = (account, id.clone());
     if known.is_some() && this.read(|bank| !bank.orders.contains(&key) && bank.known_outcome(&key).is_none())
     {
-        // It has ended, and been pruned.
-        return Ok(match id_state(this, &key).await? {
+        // It has ended, and been pruned. It may lapse while the ledger is asked.
+        let state = id_state(this, &key).await?;
+        this.read(|bank| bank.check_payer(&id, account))?;
+        return Ok(match state {
             IdState::Paid => RequestState::Paid,
             _ if this.read(|bank| bank.voided.contains(&key)) => RequestState::Declined,
             IdState::Refunded if now() < demand.expires => RequestState::Failed,
@@ -219,6 +225,7 @@ impl Bank {
         if let Some(earlier) = self.sent_before(request)? {
             return Ok(earlier);
         }
+        self.check_not_lapsed(&request.id)?;
         // Only a line may be left of it. That shows the payer's bank, which knows the rest.
         let (id, (_, bank)) = (&request.id, aliases::split(&request.payer)?);
         if self
@@ -370,7 +377,10 @@ impl Bank {
 
     /// Another presenting may have taken the request during a wait.
     fn check_payer(&self, id: &str, account: u64) -> Result<()> {
-        self.payer_of(id).is_none_or(|it| it == account).then_some(()).ok_or_else(|| crate::under_way(id))
+        match self.payer_of(id) {
+            Some(payer) => (payer == account).then_some(()).ok_or_else(|| crate::under_way(id)),
+            None => self.check_not_lapsed(parts(id).map_or(id, |(_, own)| own)),
+        }
     }
 
     /// The request's own note follows this one, and is waited for.

@@ -6,11 +6,13 @@
 //!
 //! A line names its payer's ledger as its own escrow does. The hub may call that otherwise, so a return goes by its address.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use vatkeep_sdk::prelude::*;
 
 use super::{Bank, Note, OrderKey, Payment, RELAYED, THE_HUB, THE_LEDGER, funds_if_any, orders, switch};
 use crate::{
-    MAX_ID_BYTES, PATIENCE, answer, check_text,
+    MAX_ID_BYTES, PATIENCE, answer, answer_if_served, check_text,
     companion::{catch_up, note},
     digest, for_now,
     hub::SwitchCalls,
@@ -21,6 +23,8 @@ use crate::{
 pub(super) const PREFIX: &str = "return~";
 const HOLDS_AT_ONCE: usize = 1000;
 const MOST_PARTS: u32 = 100;
+/// Others can give their IDs the root of a return's. With so many, each part is looked up.
+const MOST_ALIKE: usize = 32;
 /// As much of the first payment's ID as fits in a return's.
 const SHOWN_ID_BYTES: usize = 100;
 
@@ -55,6 +59,11 @@ pub(super) fn stem(id: &str) -> String {
     format!("{PREFIX}{}~", &id[..id.floor_char_boundary(SHOWN_ID_BYTES)])
 }
 
+/// All of a return's ID but the number of its part.
+pub(super) fn root_of(id: &str) -> Option<&str> {
+    id.rfind('~').filter(|_| id.starts_with(PREFIX)).map(|end| &id[..=end])
+}
+
 impl Bank {
     /// The address of a ledger that a line names. An escrow's name for a ledger never changes its meaning.
     pub(super) fn locate(&mut self, name: &str, escrow: Option<&String>, line: u64) -> Promise<String> {
@@ -81,6 +90,18 @@ impl Bank {
         }))
     }
 
+    /// Every part under this root that may have a [known outcome](Self::known_outcome). No return is in a lot.
+    fn parts_to_look_up(&self, account: u64, root: &str) -> BTreeSet<u32> {
+        let orders = self.orders.iter_from(&(account, root.to_owned()));
+        let orders =
+            orders.map_while(|((its, id), _)| (its == account && id.starts_with(root)).then_some(id));
+        let mut ids = Vec::from_iter(orders.take(MOST_ALIKE));
+        ids.extend(self.ids_with_details(root, MOST_ALIKE));
+        ids.extend(self.history.read(|history| history.ids_of_returns(root, account, MOST_ALIKE)));
+        let is_listed = |part: &u32| ids.iter().any(|id| id[root.len()..].parse() == Ok(*part));
+        (1..=MOST_PARTS).filter(|part| ids.len() >= MOST_ALIKE || is_listed(part)).collect()
+    }
+
     /// Also returns the earlier refunds that this part relies on, and that are not yet in the log.
     fn draft_return(&self, terms: &Return) -> Result<(Payment, Vec<OrderKey>)> {
         let (Return { payment: id, account, .. }, part) = (terms, terms.part.unwrap_or(1));
@@ -100,11 +121,14 @@ impl Bank {
         };
         let whose =
             digest(&format!("{id}\n{}\n{}\n{}\n{account}", payer.ledger, payer.account, payee.ledger));
-        let key = |part: u32| (*account, format!("{}{whose:016x}~{part}", stem(id)));
+        let root = format!("{}{whose:016x}~", stem(id));
+        let key = |part: u32| (*account, format!("{root}{part}"));
 
         let mut left = lines.iter().fold(0_i64, |sum, line| sum.saturating_add(line.amount));
-        let known = Vec::from_iter((1..=MOST_PARTS).map(|part| self.known_outcome(&key(part))));
-        let known = |part: u32| known[part as usize - 1].as_ref();
+        let known = self.parts_to_look_up(*account, &root).into_iter();
+        let known =
+            BTreeMap::from_iter(known.filter_map(|part| Some((part, self.known_outcome(&key(part))?))));
+        let known = |part: u32| known.get(&part);
         let paid = |part: u32| known(part).filter(|it| it.outcome == Outcome::Committed).map(|it| it.amount);
         left =
             (1..=MOST_PARTS).filter(|other| *other != part).filter_map(paid).fold(left, i64::saturating_sub);
@@ -174,6 +198,10 @@ async fn check_not_on_hold(bank: Ref<Bank>, Return { payment, account, .. }: &Re
         return Ok(());
     }
     let (ledger, mut after) = (bank.read(|bank| bank.place.party), None);
+    let asked = ledger.call::<Option<bool>>("is_incoming", (account, payment));
+    if let Some(is_held) = answer_if_served(THE_LEDGER, PATIENCE, asked).await?.flatten() {
+        return if is_held { Err(under_way(payment)) } else { Ok(()) };
+    }
     loop {
         let holds: Holds = answer(THE_LEDGER, PATIENCE, ledger.call("holds", (after, HOLDS_AT_ONCE))).await?;
         if holds.rows.iter().any(|hold| (&hold.id, hold.account) == (payment, *account) && hold.amount > 0) {

@@ -24,10 +24,10 @@ use super::{
 };
 use crate::{
     MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE,
-    companion::write,
+    companion::{ask_for_reading, catch_up_by, write},
     for_now,
     hub::{self, Switch, SwitchCalls},
-    messages::{End, Mode, Resolved, Side, Status, Transfer},
+    messages::{self, End, Mode, Resolved, Side, Status, Transfer},
     ms_since,
     parts::{MOST_LISTED, Parts, pack},
 };
@@ -248,7 +248,7 @@ impl Bank {
         }
         self.lots.keep(&lot);
         let hub = granted::<Switch>(lot.terms.hub, hub::GRANT).with_expiry(PATIENCE);
-        let parts = (!open.is_empty()).then(|| Parts::of(hub.transfer_all(transfers)));
+        let parts = (!open.is_empty()).then(|| Parts::of(hub.transfer_all(pack(&transfers))));
         Step { flight: parts.map(|parts| Flight { parts, open, since: Moment::now() }), ..step }
     }
 
@@ -359,13 +359,18 @@ pub(super) async fn begin(bank: Ref<Bank>, orders: &[Order]) -> Result<Option<Ro
 }
 
 async fn find(bank: Ref<Bank>, payroll: &str, orders: &[Order]) -> Result<Found> {
-    know_all_rows(bank).await?;
+    if !bank.read(|bank| bank.has_indexed && bank.place.is_informed()) {
+        know_all_rows(bank).await?;
+    }
+    // A row that came by `pay` has its claim only once its line is read. That goes on while the hub is asked.
+    let reading = ask_for_reading(bank);
     let hub = surveyed_hub(bank, RELAYED).await?;
     let names = bank.read(|bank| Vec::from_iter(bank.ledgers_listed(payroll).into_iter().map(|it| it.0)));
     let asked = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).homes_of(&names);
     let payees = resolve(bank, &hub, orders).await;
     // A hub or an escrow of version 0.7 does not say, so no row is plain.
     let homes = relayed(bank, asked).await.unwrap_or_default();
+    catch_up_by(bank, reading).await?;
     Ok(Found { hub, homes: names.into_iter().zip(homes).collect(), payees })
 }
 
@@ -398,8 +403,8 @@ async fn resolve(bank: Ref<Bank>, hub: &str, orders: &[Order]) -> Vec<Option<u64
             if let (Some((_, (places, _))), Resolved::Accounts(accounts, _)) =
                 (lists.get(usize::from(nth)), end)
             {
-                for (place, account) in places.iter().zip(accounts) {
-                    payees[*place] = account;
+                for (place, found) in places.iter().zip(messages::Found::read(&accounts)) {
+                    payees[*place] = if let messages::Found::Account(it) = found { Some(it) } else { None };
                 }
             }
         }

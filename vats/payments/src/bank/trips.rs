@@ -1,5 +1,6 @@
 //! Paying a [lot](super::lots). One call, its *trip*, waits for all its messages: a list of its aliases, and a list of transfers
-//! for each part of the answer to that. A lone order is a lot of one, and its own call is the trip.
+//! for each part of the answer to that. A lone order is a lot of one, and its own call is the trip, unless it must
+//! [wait for others](super::pace).
 //!
 //! A trip does only the usual: it pays, refunds, or fails for now having done nothing. It hands any other order to a
 //! [clerk](super::clerk), with what it has heard.
@@ -18,10 +19,12 @@ use super::{
     waits::if_slow,
 };
 use crate::{
-    MAX_TEXT_BYTES, PATIENCE, has_code, heard,
+    MAX_TEXT_BYTES, PATIENCE, for_now, has_code, heard,
     hub::{self, Switch, SwitchCalls},
     is_lasting,
-    messages::{End, Mode, Outcome, REFUNDED_BEFORE, Resolved, Side, Status, Transfer, VOIDED},
+    messages::{
+        Checked, End, Found, Mode, Outcome, REFUNDED_BEFORE, Resolved, Side, Status, Transfer, VOIDED,
+    },
     no_answer,
     parts::{Break, Parts, pack},
     silent,
@@ -36,6 +39,8 @@ pub(super) enum Client {
     /// That of the trip's own call.
     Caller,
     Batch(Answers<Payment>),
+    /// That of a lone call whose lot has waited.
+    Guest(Resolver<Payment>),
     Gone,
 }
 
@@ -43,10 +48,13 @@ pub(super) enum Client {
 #[derive(Clone)]
 pub(super) struct Trip {
     lot: u64,
-    client: Client,
+    /// Each with the place of its first order.
+    clients: Vec<(u8, Client)>,
     messages: Vec<Message>,
     /// How many it has sent.
     count: u8,
+    /// How many orders the bank had [taken](super::crowding) as it began.
+    mark: u64,
     /// Only so that `vatkeep why` finds the call.
     ids: Vec<String>,
 }
@@ -70,11 +78,15 @@ impl Message {
 #[record]
 pub(super) enum Next {
     Wait(Trip),
-    /// With the answer, for a lone order's caller.
+    /// With the answer, for a lone order's caller. At the beginning there is none if the order is no lot's.
     End(Option<(Option<Payment>, Option<Promise<Payment>>)>),
 }
 
 impl Next {
+    pub fn into_trip(self) -> Option<Trip> {
+        if let Self::Wait(trip) = self { Some(trip) } else { None }
+    }
+
     pub fn into_answer(self) -> Eventual<Payment> {
         match self {
             Self::End(Some((Some(payment), _))) => Eventual::Now(payment),
@@ -85,8 +97,13 @@ impl Next {
 }
 
 impl Trip {
+    fn new(bank: &Bank, lot: &Lot<'_>, clients: Vec<(u8, Client)>) -> Self {
+        let ids = Vec::from_iter((clients[0].1 == Client::Caller).then(|| lot.terms.slips[0].id.to_owned()));
+        Self { lot: lot.number, clients, messages: Vec::new(), count: 0, mark: bank.crowding.mark(), ids }
+    }
+
     pub fn without_client(self) -> Self {
-        Self { client: Client::Gone, ..self }
+        Self { clients: vec![(0, Client::Gone)], ..self }
     }
 
     pub async fn wait(&self, bank: Ref<Bank>) {
@@ -128,7 +145,8 @@ struct Round<'a, 'b> {
     /// Those that are to leave, and those that have ended.
     ready: Vec<u8>,
     ended: Vec<u8>,
-    replies: Replies<Payment>,
+    /// For each client.
+    replies: Vec<Replies<Payment>>,
     answer: Option<(Option<Payment>, Option<Promise<Payment>>)>,
 }
 
@@ -139,7 +157,7 @@ impl Bank {
         this: Ref<Self>,
         orders: impl Iterator<Item = (u8, &'a Order)>,
         client: Client,
-    ) -> Option<Trip> {
+    ) -> Next {
         let (hub, mut alone) = (self.hub.clone().filter(|_| self.place.is_informed()), Vec::new());
         let mut slips = Vec::with_capacity(orders.size_hint().0);
         for (seat, order) in orders {
@@ -148,9 +166,20 @@ impl Bank {
                 None => alone.push(seat),
             }
         }
+        let (room, mut replies) = (self.crowding.room(Moment::now()), Replies::new());
+        if slips.len() > room {
+            let error = for_now(
+                "unavailable",
+                "payments are coming faster than the hub and the ledgers can make them",
+            );
+            if client == Client::Caller {
+                return Next::End(Some((None, Some(Promise::rejected(error)))));
+            }
+            slips.drain(room..).for_each(|it| replies.refuse(it.0.seat, error.clone()));
+        }
         let mut are_new = self.are_new(&Vec::from_iter(slips.iter().map(|it| it.0.key()))).into_iter();
         alone.extend(slips.extract_if(.., |_| are_new.next() != Some(true)).map(|it| it.0.seat));
-        let trip = hub.filter(|_| !slips.is_empty()).and_then(|hub| {
+        let next = hub.filter(|_| !slips.is_empty()).and_then(|hub| {
             let begun = |(slip, payee)| (slip, Progress { payee, ..Progress::default() });
             let (slips, progress) = slips.into_iter().map(begun).unzip();
             let terms =
@@ -159,22 +188,46 @@ impl Bank {
             self.lots.claim(&mut lot);
             let all = lot.terms.slips.iter().zip(&lot.progress);
             alone.extend(all.filter(|it| !it.1.is_open()).map(|it| it.0.seat));
-            let ids = Vec::from_iter((client == Client::Caller).then(|| lot.terms.slips[0].id.to_owned()));
-            let trip = Trip { lot: lot.number, client, messages: Vec::new(), count: 0, ids };
-            let mut round = Round::new(this, self, lot, trip);
-            round.begin();
-            match round.finish() {
-                Next::Wait(trip) => Some(trip),
-                Next::End(_) => None,
-            }
+            lot.progress.iter().any(Progress::is_open).then(|| self.set_out(this, lot, client))
         });
         if let Client::Batch(answers) = client {
-            let mut replies = Replies::new();
             alone.sort_unstable();
             alone.into_iter().for_each(|seat| replies.alone(seat));
             answers.send(replies);
         }
-        trip
+        next.unwrap_or(Next::End(None))
+    }
+
+    fn set_out(&mut self, this: Ref<Self>, lot: Lot<'_>, client: Client) -> Next {
+        let may_go = self.may_go_now(this, lot.progress.len());
+        self.crowding.note_taken(lot.progress.len());
+        if may_go {
+            let trip = Trip::new(self, &lot, vec![(0, client)]);
+            return Round::new(this, self, lot, trip).begin();
+        }
+        let (answer, guest) = (client == Client::Caller).then(|| Promise::open_until(Time::NEVER)).unzip();
+        self.lots.keep(&lot);
+        self.hold_lot(this, lot.number, lot.progress.len(), guest.map_or(client, Client::Guest));
+        Next::End(answer.map(|it| (None, Some(it))))
+    }
+
+    /// Makes one lot of those that have waited, and begins its trip.
+    pub(super) fn set_out_together(&mut self, this: Ref<Self>, waiting: &[(u64, Client)]) {
+        let terms = Vec::from_iter(waiting.iter().map(|it| self.lots.terms(it.0)));
+        let (mut lots, mut clients, mut count) = (Vec::new(), Vec::new(), 0);
+        for (&(number, client), terms) in waiting.iter().zip(&terms) {
+            let lot = self.lots.open(number, terms);
+            clients.push((count as u8, client));
+            count += lot.progress.len();
+            lots.push(lot);
+        }
+        declare_items(count);
+        let mut lot = lots.remove(0);
+        self.lots.merge(&mut lot, lots);
+        let trip = Trip::new(self, &lot, clients);
+        if let Some(trip) = Round::new(this, self, lot, trip).begin().into_trip() {
+            clerk::carry(this, trip);
+        }
     }
 
     /// Acts on the answers that have come, and on those that are overdue.
@@ -193,7 +246,7 @@ impl Bank {
                 round.trip.messages.push(message);
             }
         }
-        if !trip.ids.is_empty() && trip.client != Client::Caller
+        if !trip.ids.is_empty() && trip.clients[0].1 != Client::Caller
             || round.trip.messages.iter().any(|it| it.since.elapsed() >= SLOW)
         {
             let all = round.lot.terms.slips.iter().zip(&round.lot.progress);
@@ -205,7 +258,8 @@ impl Bank {
 
 impl<'a, 'b> Round<'a, 'b> {
     fn new(this: Ref<Bank>, bank: &'a mut Bank, lot: Lot<'b>, trip: Trip) -> Self {
-        let (ready, ended, replies, answer) = Default::default();
+        let (ready, ended, answer) = Default::default();
+        let replies = trip.clients.iter().map(|_| Replies::new()).collect();
         Self { this, bank, lot, trip, ready, ended, replies, answer }
     }
 
@@ -232,7 +286,46 @@ impl<'a, 'b> Round<'a, 'b> {
         all
     }
 
-    fn begin(&mut self) {
+    /// For an order that has yet to leave, and is not to leave with its lot.
+    fn set_apart(&mut self, nth: usize, heard: Heard) {
+        match self.lot.terms.history == incarnation() {
+            true => self.hand_over(nth, heard),
+            // The lost history may have sent it, and told its client that nothing came of that.
+            false => self.fail(nth, for_now("unavailable", "the kernel was restored")),
+        }
+    }
+
+    /// Whether its orders may still be sent as they were taken.
+    fn may_leave(&self) -> bool {
+        let Terms { hub, history, until, .. } = self.lot.terms;
+        self.bank.hub.as_deref() == Some(hub) && history == incarnation() && Moment::now().0 < until
+    }
+
+    fn reply(&mut self, nth: usize, reply: Result<Eventual<Payment>>) {
+        let client = self.trip.clients.partition_point(|it| usize::from(it.0) <= nth) - 1;
+        let (replies, seat) = (&mut self.replies[client], self.lot.terms.slips[nth].seat);
+        match (self.trip.clients[client].1, reply) {
+            (Client::Batch(_), Ok(Eventual::Now(payment))) => replies.fulfil(seat, payment),
+            (Client::Batch(_), Ok(Eventual::Later(answer))) => replies.follow(seat, answer),
+            (Client::Batch(_), Err(error)) => replies.reject(seat, error),
+            (Client::Guest(guest), Ok(Eventual::Now(payment))) => _ = guest.fulfil(payment),
+            (Client::Guest(guest), Ok(Eventual::Later(answer))) => _ = guest.follow(answer),
+            (Client::Guest(guest), Err(error)) => _ = guest.reject(error),
+            (Client::Caller, Ok(Eventual::Now(payment))) => self.answer = Some((Some(payment), None)),
+            (Client::Caller, Ok(Eventual::Later(answer))) => self.answer = Some((None, Some(answer))),
+            // To throw would take the crank back.
+            (Client::Caller, Err(error)) => self.answer = Some((None, Some(Promise::rejected(error)))),
+            (Client::Gone, _) => {}
+        }
+    }
+
+    fn begin(mut self) -> Next {
+        let may_leave = self.may_leave();
+        for nth in 0..self.lot.progress.len() {
+            if self.lot.progress[nth].is_open() && (self.lot.progress[nth].is_spilled || !may_leave) {
+                self.set_apart(nth, Heard::Nothing);
+            }
+        }
         let mut lists: Vec<(&str, Vec<aliases::Sought<'_>>)> = Vec::new();
         for (nth, (slip, progress)) in (0..).zip(self.lot.terms.slips.iter().zip(&mut self.lot.progress)) {
             match slip.alias.and_then(|to| aliases::split(to).ok()) {
@@ -250,13 +343,12 @@ impl<'a, 'b> Round<'a, 'b> {
             let lists = Vec::from_iter(lists.iter().map(|(bank, list)| (bank.to_string(), pack(list))));
             self.note_message(Parts::of(self.hub().with_expiry(PATIENCE).resolve_all(lists)), false);
         }
+        self.finish()
     }
 
     fn hear_accounts(&mut self, message: &mut Message) {
         let ((ends, end), waited_ms) = (message.parts.take::<Resolved>(), crate::ms_since(message.since));
-        let Terms { hub, history, until, .. } = self.lot.terms;
-        let may_leave =
-            self.bank.hub.as_deref() == Some(hub) && history == incarnation() && Moment::now().0 < until;
+        let may_leave = self.may_leave();
         let rest = match end {
             None if self.bank.has_given_up(message.since) => Some(Resolved::Alone),
             None if Moment::now() < message.due() => None,
@@ -269,21 +361,28 @@ impl<'a, 'b> Round<'a, 'b> {
             let Some(end) = ends.iter().find(|it| it.0 == list[0].0).map(|it| &it.1).or(rest.as_ref()) else {
                 continue;
             };
-            for (place, &(_, nth)) in list.iter().enumerate() {
-                let progress = &mut self.lot.progress[nth];
-                match end {
-                    Resolved::Accounts(accounts, banks_ms)
-                        if let Some(&Some(account)) = accounts.get(place)
-                            && may_leave
-                            && !progress.is_spilled =>
-                    {
-                        progress.waits_ms = [*banks_ms, waited_ms.saturating_sub(*banks_ms), 0].map(if_slow);
+            let (found, banks_ms) = match end {
+                Resolved::Accounts(found, banks_ms) if may_leave => (Found::read(found), *banks_ms),
+                Resolved::Failed(error) if !is_lasting(error) => {
+                    list.iter().for_each(|it| self.fail(it.1, error.clone()));
+                    continue;
+                }
+                _ => (Vec::new(), 0),
+            };
+            let mut found = found.into_iter();
+            for &(_, nth) in list {
+                let (slip, progress) = (&self.lot.terms.slips[nth], &mut self.lot.progress[nth]);
+                match found.next().filter(|_| !progress.is_spilled) {
+                    Some(Found::Account(account)) => {
+                        progress.waits_ms = [banks_ms, waited_ms.saturating_sub(banks_ms), 0].map(if_slow);
                         // It waits for no message until it has left.
                         (progress.payee, progress.message) = (account, u8::MAX);
                         self.ready.push(nth as u8);
                     }
-                    Resolved::Failed(error) if !is_lasting(error) => self.fail(nth, error.clone()),
-                    _ => self.hand_over(nth, Heard::Nothing),
+                    found => {
+                        let error = found.and_then(|it| refusal_of(slip, it));
+                        self.set_apart(nth, error.map_or(Heard::Nothing, Heard::Failed));
+                    }
                 }
             }
         }
@@ -291,7 +390,15 @@ impl<'a, 'b> Round<'a, 'b> {
 
     fn hear_ends(&mut self, message: &mut Message) {
         let (waited_ms, mut open) = (if_slow(crate::ms_since(message.since)), self.awaiting(message));
-        for (nth, end) in take_ends(&mut message.parts, &mut open) {
+        let ends = take_ends(&mut message.parts, &mut open);
+        if ends.iter().any(|it| matches!(it.1, End::Paid)) {
+            self.bank.pace.spacing.note_answer(crate::ms_since(message.since));
+        }
+        if ends.iter().any(|it| matches!(it.1, End::Paid | End::Ended(_))) {
+            let came = Moment(self.lot.terms.until - ARRIVAL.as_millis() as u64);
+            self.bank.crowding.note_end(Moment::now(), self.trip.mark, crate::ms_since(came));
+        }
+        for (nth, end) in ends {
             let progress = &mut self.lot.progress[nth];
             progress.stage = match end {
                 End::Paid if !progress.is_spilled => Stage::Paid,
@@ -311,10 +418,7 @@ impl<'a, 'b> Round<'a, 'b> {
             progress.waits_ms[2] = waited_ms;
             let payment = self.lot.terms.slips[nth].payment(progress);
             self.ended.push(nth as u8);
-            match self.trip.client {
-                Client::Caller => self.answer = Some((Some(payment), None)),
-                _ => self.replies.fulfil(self.lot.terms.slips[nth].seat, payment),
-            }
+            self.reply(nth, Ok(Eventual::Now(payment)));
         }
         if !open.is_empty() && (Moment::now() >= message.due() || self.bank.has_given_up(message.since)) {
             let open = open.into_iter().map(|(place, nth)| (place, self.hand_over_sent(nth, message.since)));
@@ -329,11 +433,7 @@ impl<'a, 'b> Round<'a, 'b> {
             return self.hand_over(nth, Heard::Failed(error));
         }
         self.bank.lots.forget(&mut self.lot, nth);
-        match self.trip.client {
-            // To throw would take the crank back.
-            Client::Caller => self.answer = Some((None, Some(Promise::rejected(error)))),
-            _ => self.replies.reject(self.lot.terms.slips[nth].seat, error),
-        }
+        self.reply(nth, Err(error));
     }
 
     /// Returns what is to be told of its sending.
@@ -351,10 +451,7 @@ impl<'a, 'b> Round<'a, 'b> {
         let answer =
             self.bank.hand_over(self.this, &slip.order(progress), Moment(self.lot.terms.until), heard);
         progress.stage = Stage::Gone;
-        match self.trip.client {
-            Client::Caller => self.answer = Some((None, Some(answer))),
-            _ => self.replies.follow(slip.seat, answer),
-        }
+        self.reply(nth, Ok(Eventual::Later(answer)));
     }
 
     /// Sends those that are ready, in the order in which they came.
@@ -374,7 +471,7 @@ impl<'a, 'b> Round<'a, 'b> {
                 mode: if slip.may_wait { Mode::Offer } else { Mode::Pay },
             }
         }));
-        self.note_message(Parts::of(self.hub().with_expiry(PATIENCE).transfer_all(transfers)), true);
+        self.note_message(Parts::of(self.hub().with_expiry(PATIENCE).transfer_all(pack(&transfers))), true);
     }
 
     fn finish(mut self) -> Next {
@@ -386,10 +483,23 @@ impl<'a, 'b> Round<'a, 'b> {
             self.bank.lots.note_ends(serial, self.lot.number, self.ended);
         }
         self.bank.lots.keep(&self.lot);
-        if let Client::Batch(answers) = self.trip.client {
-            answers.send(self.replies);
+        for (&(_, client), replies) in self.trip.clients.iter().zip(self.replies) {
+            if let Client::Batch(answers) = client {
+                answers.send(replies);
+            }
         }
         if self.trip.messages.is_empty() { Next::End(self.answer) } else { Next::Wait(self.trip) }
+    }
+}
+
+/// Why an order is not to be paid, as a look-up of its own would have said.
+fn refusal_of(slip: &Slip<'_>, found: Found) -> Option<Error> {
+    match found {
+        Found::NoAlias => Some(aliases::no_alias(aliases::split(slip.alias?).ok()?.0)),
+        Found::Another(result, name) => {
+            Some(intake::wrong_name(slip.alias?, slip.name?, Checked { result, name }))
+        }
+        Found::Account(_) | Found::Unsaid => None,
     }
 }
 

@@ -1,5 +1,5 @@
-//! Passing banks' lists of aliases to the banks that have them. All that come in one commit group are a *round*, which sends each
-//! of those banks one message. So the busier the hub is, the less each alias costs it.
+//! Passing banks' lists of aliases to the banks that have them. All that come in one commit group, or in one [gap](crate::spacing),
+//! are a *round*, which sends each of those banks one message. So the busier the hub is, the less each alias costs it.
 
 use vatkeep_sdk::{declare_items, prelude::*};
 
@@ -13,7 +13,7 @@ use crate::{
     parts::{MOST_LISTED, Outlet, Part, pack, unpack},
 };
 
-/// The other banks' answers gather for as long as the first took, and no longer than this, so that the transfers share a list.
+/// The other banks' answers gather for as long as the first took, and no longer than this and a gap, so that the transfers share a list.
 const GATHERING: Duration = Duration::from_millis(20);
 /// Of a round, unless it has one caller. A bank compares that many names in a few milliseconds.
 const MOST_BYTES: usize = 16 << 10;
@@ -35,7 +35,7 @@ struct Caller {
 #[derive(Clone)]
 struct Asked {
     bank: String,
-    answer: Promise<Vec<Vec<Option<u64>>>>,
+    answer: Promise<Vec<Bytes>>,
     lists: Bytes,
 }
 
@@ -77,26 +77,45 @@ pub(super) fn resolve_all(
 impl AliasRound {
     #[on_group_end]
     async fn ask_banks(this: Ref<Self>) {
+        let due = |hub: &Hub| hub.alias_spacing.due().filter(|_| hub.alias_round == Some(this));
+        if let Some(due) = this.read(|it| it.hub.read(due)) {
+            sleep_until(due).await;
+        }
         let (callers, asked) = this.update(|round| round.send(this));
-        tail!(Self::await_banks(this, callers, asked, Moment::now()))
+        tail!(Self::await_banks(this, callers, asked, Moment::now(), true))
     }
 
-    async fn await_banks(this: Ref<Self>, callers: Vec<Caller>, asked: Vec<Asked>, since: Moment) {
+    async fn await_banks(
+        this: Ref<Self>,
+        callers: Vec<Caller>,
+        asked: Vec<Asked>,
+        since: Moment,
+        is_new: bool,
+    ) {
         let answers = Vec::from_iter(asked.iter().map(|it| it.answer));
         let is_overdue = asked.is_empty() || timeout_at(since + PATIENCE, first(&answers)).await.is_err();
-        let span = since.elapsed().min(GATHERING);
+        let gap = this.read(|it| it.hub).update(|hub| {
+            if is_new && answers.iter().any(|it| it.settled().is_some_and(|it| it.is_ok())) {
+                hub.alias_spacing.note_answer(ms_since(since));
+            }
+            hub.alias_spacing.gap()
+        });
+        let span = since.elapsed().min(GATHERING + gap);
         if asked.len() > 1 && !is_overdue && span >= Duration::from_millis(1) {
             _ = timeout(span, join_all(&answers)).await;
         }
         let (callers, asked) =
             this.read(|it| pass_on(it.hub, callers.clone(), asked.clone(), since, is_overdue));
         if !asked.is_empty() {
-            tail!(Self::await_banks(this, callers, asked, since));
+            tail!(Self::await_banks(this, callers, asked, since, false));
         }
     }
 
     fn send(&mut self, this: Ref<Self>) -> (Vec<Caller>, Vec<Asked>) {
-        self.hub.update(|hub| hub.alias_round.take_if(|it| *it == this));
+        self.hub.update(|hub| {
+            hub.alias_round.take_if(|it| *it == this);
+            hub.alias_spacing.note_leaving();
+        });
         let (mut callers, mut all) = (std::mem::take(&mut self.callers), Vec::new());
         for (nth, caller) in (0..).zip(&mut callers) {
             let lists = unpack::<Vec<(String, Bytes)>>(&std::mem::take(&mut caller.lists));

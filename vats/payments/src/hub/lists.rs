@@ -1,4 +1,5 @@
-//! Banks' lists of transfers. All that come in one commit group are a *round*, and go to the escrow as one list.
+//! Banks' lists of transfers. All that come in one commit group, or in one [gap](crate::spacing), are a *round*, and go to the escrow
+//! as one list.
 //!
 //! The hub does only the usual with a list. It answers any other item as [`End::Alone`], and the bank
 //! sends that by itself. So the hub never begins a transfer out of the order in which its bank's calls came.
@@ -12,10 +13,11 @@ use super::{
     transfers::{self, GRACE_MS, Terms, may_have_another_form},
 };
 use crate::{
-    PATIENCE, answer,
+    PATIENCE, answer, for_now,
     messages::{End, Status, Transfer},
-    no_answer,
-    parts::{Break, MOST_LISTED, Outlet, Part, Parts, pack, unpack},
+    ms_since, no_answer,
+    parts::{Break, MOST_LISTED, Outlet, Part, Parts, unpack},
+    spacing::PLENTY,
     under_way,
 };
 
@@ -35,12 +37,25 @@ enum Fate {
     Alone,
 }
 
+/// It is kept apart from its round, which is written many times.
+#[object(name = "TransferList", compact)]
+pub struct TransferList {
+    packed: Bytes,
+}
+
+#[methods]
+impl TransferList {
+    fn unpack(&self) -> Vec<Transfer> {
+        unpack(&self.packed)
+    }
+}
+
 /// A bank's list.
 #[record(compact)]
 #[derive(Clone)]
 struct Caller {
     bank: String,
-    transfers: Bytes,
+    transfers: Ref<TransferList>,
     /// The places of its tellers in the round: its own, and then each payee's, or [`NONE`].
     tellers: Bytes,
     outlet: Outlet<End>,
@@ -53,6 +68,8 @@ pub struct TransferRound {
     tellers: Vec<Ref>,
     /// Once it has left.
     paying: Option<Paying>,
+    /// The one in which its lists came. A lost one may have sent them, and told a bank that nothing came of that.
+    history: u64,
 }
 
 #[record(compact)]
@@ -104,14 +121,15 @@ impl Relay {
     }
 }
 
-pub(super) async fn transfer_all(
-    hub: Ref<Hub>,
-    bank: &str,
-    transfers: &[Transfer],
-) -> Result<Promise<Part<End>>> {
+pub(super) async fn transfer_all(hub: Ref<Hub>, bank: &str, packed: &Bytes) -> Result<Promise<Part<End>>> {
+    ensure!(packed.len() <= MOST_LISTED * MOST_BYTES_EACH, "that list is too long");
+    let transfers: Vec<Transfer> =
+        postcard::from_bytes(packed).map_err(|_| "that is no list of transfers")?;
     ensure!((1..=MOST_LISTED).contains(&transfers.len()), "a list has 1 to {MOST_LISTED} transfers");
+    // It shares its message with other banks' lists.
+    ensure!(packed.len() <= transfers.len() * MOST_BYTES_EACH, "that list's texts are too long");
     declare_items(transfers.len());
-    let (escrow, own) = transfers::escrow_and_name(hub, bank)?;
+    let ((escrow, own), history) = (transfers::escrow_and_name(hub, bank)?, incarnation());
     let mut names = Vec::from_iter(transfers.iter().map(|it| &*it.payee.ledger).chain([&*own]));
     names.sort_unstable();
     names.dedup();
@@ -120,15 +138,15 @@ pub(super) async fn transfer_all(
     let payer = teller_of(&own).filter(|_| check_member(hub, bank, &own).is_ok());
     let tellers =
         Vec::from_iter([payer].into_iter().chain(transfers.iter().map(|it| teller_of(&it.payee.ledger))));
-    let (count, transfers) = (transfers.len(), pack(transfers));
-    // It shares its round's rows and its message with other banks' lists.
-    ensure!(transfers.len() <= count * MOST_BYTES_EACH, "that list's texts are too long");
-    let (answer, outlet) = Outlet::open(count);
+    let (answer, outlet) = Outlet::open(transfers.len());
+    let transfers = Ref::new(TransferList { packed: packed.clone() });
     let caller = Caller { bank: bank.to_owned(), transfers, tellers: Bytes::new(), outlet };
-    let join = |round: Ref<TransferRound>| round.update(|it| it.join(&caller, &tellers));
+    let join =
+        |round: Ref<TransferRound>| round.update(|it| it.history == history && it.join(&caller, &tellers));
     if !hub.read(|hub| hub.transfer_round).is_some_and(join) {
         flush(hub);
-        let round = Ref::new(TransferRound { hub, callers: Vec::new(), tellers: Vec::new(), paying: None });
+        let round =
+            Ref::new(TransferRound { hub, callers: Vec::new(), tellers: Vec::new(), paying: None, history });
         hub.update(|hub| hub.transfer_round = Some(round));
         join(round);
         round.wake_at_group_end();
@@ -149,6 +167,10 @@ pub(super) fn flush(hub: Ref<Hub>) {
 impl TransferRound {
     #[on_group_end]
     async fn ask_escrow(this: Ref<Self>) {
+        let due = this.read(|it| it.hub.read(|hub| hub.transfer_spacing.due()).filter(|_| it.has_few()));
+        if let Some(due) = due {
+            sleep_until(due).await;
+        }
         let paying = this.update(|round| {
             round.send();
             round.paying.take()
@@ -165,10 +187,18 @@ impl TransferRound {
         }
     }
 
+    /// Of the transfers that have yet to leave.
+    fn count(&self) -> usize {
+        self.callers.iter().map(|it| it.tellers.len() - 1).sum()
+    }
+
+    fn has_few(&self) -> bool {
+        (1..PLENTY).contains(&self.count())
+    }
+
     /// Returns false if it has no room.
     fn join(&mut self, caller: &Caller, tellers: &[Option<Ref>]) -> bool {
-        let count: usize = self.callers.iter().map(|it| it.tellers.len() - 1).sum();
-        if self.callers.len() == MOST_CALLERS || count + tellers.len() - 1 > MOST_LISTED {
+        if self.callers.len() == MOST_CALLERS || self.count() + tellers.len() - 1 > MOST_LISTED {
             return false;
         }
         let mut place_of = |teller: Ref| {
@@ -188,13 +218,23 @@ impl TransferRound {
         }
         let escrow = self.hub.update(|hub| {
             hub.transfer_round = None;
+            hub.transfer_spacing.note_leaving();
             hub.place.party
         });
+        if self.history != incarnation() {
+            let error = for_now("unavailable", "the hub was restored");
+            for Caller { tellers, outlet, .. } in &mut callers {
+                outlet.give(
+                    (0..tellers.len() - 1).map(|place| (place as u8, End::Failed(error.clone()))).collect(),
+                );
+            }
+            return;
+        }
         let (left, mut soonest_ms, mut list, mut places) =
             ((now(), Moment::now()), u64::MAX, Vec::new(), Vec::new());
         for (nth, Caller { transfers, tellers, outlet, .. }) in (0..).zip(&mut callers) {
             let (own, mut alone) = (tellers[0], Vec::new());
-            for (place, transfer) in (0..).zip(unpack::<Vec<Transfer>>(transfers)) {
+            for (place, transfer) in (0..).zip(transfers.read(TransferList::unpack)) {
                 let Terms { is_void, account, amount, reference, timeout_ms, may_wait, deadline } =
                     Terms::of(&transfer, transfer.time_to_pay(left.0));
                 let teller = if is_void { own } else { tellers[1 + usize::from(place)] };
@@ -235,11 +275,14 @@ impl Paying {
     fn pass_on(mut self, hub: Ref<Hub>, is_overdue: bool) -> Option<Self> {
         let (fates, end) = self.parts.take::<Fate>();
         declare_items(fates.len());
+        if fates.iter().any(|it| matches!(it.1, Fate::Paid)) {
+            hub.update(|hub| hub.transfer_spacing.note_answer(ms_since(self.left.1)));
+        }
         let mut ends = Vec::from_iter(self.callers.iter().map(|_| Vec::new()));
         let mut lists = vec![None; self.callers.len()];
         let mut straggler = |[nth, place]: [u8; 2], answer: Option<Promise<Status>>| {
             let Caller { bank, transfers, .. } = &self.callers[usize::from(nth)];
-            let list = lists[usize::from(nth)].get_or_insert_with(|| unpack::<Vec<Transfer>>(transfers));
+            let list = lists[usize::from(nth)].get_or_insert_with(|| transfers.read(TransferList::unpack));
             let transfer = list[usize::from(place)].clone();
             let Terms { is_void, timeout_ms, .. } = Terms::of(&transfer, transfer.time_to_pay(self.left.0));
             let due = due(self.left.1, timeout_ms);

@@ -11,7 +11,7 @@ mod transfers;
 mod windows;
 
 use aliases::AliasRound;
-use lists::{Relay, TransferRound};
+use lists::{Relay, TransferList, TransferRound};
 pub(crate) use moves::CONNECTING;
 pub(crate) use scheme::MOST_HUBS;
 use scheme::Peer;
@@ -23,14 +23,15 @@ use crate::{
     PATIENCE, Page, answer,
     bank::{self, Counter, CounterCalls, IdState},
     check_address, check_text,
-    companion::{self, Companion, Deed, Place, Reading, admit, be_informed, catch_up},
+    companion::{self, Companion, Deed, Place, Reading, Sketch, admit, be_informed, catch_up},
     messages::{Checked, Demand, End, Relayed, RequestState, Resolved, Side, Status, Transfer, Unended},
     ms_since,
     parts::Part,
     refusal,
+    spacing::Spacing,
 };
 
-vat!(Hub, AliasRound, HubReader, Peer, Relay, Switch, TransferRound, Windows);
+vat!(Hub, AliasRound, HubReader, Peer, Relay, Switch, TransferList, TransferRound, Windows);
 
 pub(crate) const GRANT: &str = "hub";
 /// It is a part of a request's settlement ID.
@@ -67,6 +68,10 @@ pub struct Hub {
     alias_round: Option<Ref<AliasRound>>,
     #[serde(default, rename = "transfer_round")]
     transfer_round: Option<Ref<TransferRound>>,
+    #[serde(default, rename = "alias_spacing")]
+    alias_spacing: Spacing,
+    #[serde(default, rename = "transfer_spacing")]
+    transfer_spacing: Spacing,
     /// After a trap, the next round waits until then.
     #[serde(default, rename = "pause")]
     pause: Option<Moment>,
@@ -169,6 +174,8 @@ impl Vat for Hub {
             admits_members: false,
             alias_round: None,
             transfer_round: None,
+            alias_spacing: Spacing::default(),
+            transfer_spacing: Spacing::default(),
             pause: None,
         });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
@@ -197,6 +204,8 @@ impl Vat for Hub {
     fn cancel(this: Ref<Self>, call: Cancelled) -> Result<Reply> {
         match call.method {
             "work" | "work_on" => this.wake_at_group_end(),
+            "ask_banks" => call.target.cast::<AliasRound>().wake_at_group_end(),
+            "ask_escrow" => call.target.cast::<TransferRound>().wake_at_group_end(),
             method => return Err(crate::cancelled(method)),
         }
         Ok(Reply::new(&()))
@@ -214,12 +223,12 @@ impl Hub {
     pub async fn admit(this: Ref<Self>, ledger: String, bank: String) -> Result<()> {
         check_member_name(&ledger)?;
         check_address(&bank)?;
-        companion::note(this, &Note::Member(ledger, Some(bank))).await
+        set_member(this, ledger, Some(bank)).await
     }
 
     pub async fn expel(this: Ref<Self>, ledger: String) -> Result<()> {
         check_text("a member's name", &ledger, MAX_NAME_BYTES)?;
-        companion::note(this, &Note::Member(ledger, None)).await
+        set_member(this, ledger, None).await
     }
 
     /// Says whether any member's vat `bank` that enlists is admitted, under that member's name. Those that have been stay.
@@ -307,6 +316,11 @@ impl Hub {
             this.wake_at_group_end();
         }
     }
+}
+
+/// No transfer of the bank that had the name begins after this has returned.
+async fn set_member(hub: Ref<Hub>, ledger: String, bank: Option<String>) -> Result<()> {
+    companion::note(hub, &Note::Member(ledger, bank)).await.map(|()| lists::flush(hub))
 }
 
 async fn current(hub: Ref<Hub>) -> Result<Ref<Windows>> {
@@ -403,6 +417,19 @@ impl Switch {
     }
 
     /// For the kernel.
+    pub async fn revive_sketch(this: Ref<Self>, sketch: Sketch) -> Result<Option<Ref<HubReader>>> {
+        vatkeep_sdk::check_is_kernel()?;
+        tail!(Self::redraw(this, sketch))
+    }
+
+    async fn redraw(this: Ref<Self>, sketch: Sketch) -> Result<Option<Ref<HubReader>>> {
+        match companion::redraw(this.read(|it| it.hub), &sketch, |it: &HubReader| it.of.1).await? {
+            Some(deed) => tail!(Self::give_again(this, deed)),
+            None => tail!(Self::redraw(this, sketch)),
+        }
+    }
+
+    /// For the kernel.
     pub async fn draw_deed(this: Ref<Self>, given: Ref<HubReader>) -> Result<()> {
         vatkeep_sdk::check_is_kernel()?;
         tail!(Self::draw_when_ready(this, given))
@@ -430,8 +457,8 @@ impl Switch {
         transfers::make(hub, &bank, &transfer).await
     }
 
-    /// They come to the escrow in this order.
-    pub async fn transfer_all(this: Ref<Self>, transfers: Vec<Transfer>) -> Result<Promise<Part<End>>> {
+    /// The list is packed. They come to the escrow in its order.
+    pub async fn transfer_all(this: Ref<Self>, transfers: Bytes) -> Result<Promise<Part<End>>> {
         let (hub, bank) = called(this).await?;
         lists::transfer_all(hub, &bank, &transfers).await
     }
@@ -522,7 +549,7 @@ impl Switch {
     pub async fn relay(this: Ref<Self>, bank: String, letter: Bytes) -> Result<Promise<Bytes>> {
         let (hub, address) = called(this).await?;
         let own = hub.read(|hub| hub.names.get(&address)).ok_or_else(|| not_admitted(&address))?;
-        Ok(counter(hub, &bank)?.with_expiry(PATIENCE).deliver(own, letter))
+        Ok(counter(hub, &bank)?.with_expiry(PATIENCE).deliver(own, letter, Some(bank)))
     }
 
     /// Tells a payee's bank that one of its requests has ended.

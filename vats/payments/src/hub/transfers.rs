@@ -292,6 +292,8 @@ pub(super) fn read(transfer: &Transfer, is_void: bool, answer: Result<Status>) -
     let refund =
         |code: &str, reason| Ok(Status { outcome: Outcome::Refunded, code: Some(code.to_owned()), reason });
     match answer {
+        // It was not this void that used the ID.
+        Ok(status) if status.code.as_deref() == Some(REFUNDED_BEFORE) => Ok(status),
         Ok(Status { outcome: Outcome::Refunded, .. }) if is_void && transfer.mode == Mode::Void => {
             refund(VOIDED, None)
         }

@@ -236,3 +236,18 @@ fn a_bank_says_whom_a_slow_payment_waited_for() {
         assert_eq!(evidence("x"), None);
     }
 }
+
+#[test]
+fn a_payment_to_an_unknown_bank_does_not_stay_pending_after_its_hub_is_restored() {
+    for steps in 0..12 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let backups = scheme.back_up(HUB);
+        let call = scheme.banks[0].pay(order_to("p", "east", 1, 5));
+        (0..steps).for_each(|_| _ = world.step());
+        scheme.restore(&backups);
+        call.wait().unwrap_err();
+        assert_eq!(scheme.banks[0].payment(1, "p", None).wait(), Ok(None), "after {steps} steps");
+        assert_eq!(fate(scheme.banks[0].pay(order_to("p", "south", 1, 5)).wait()), "committed");
+    }
+}

@@ -497,28 +497,29 @@ fn a_payer_only_pays_from_its_accounts_until_it_is_revoked_and_restores_change_n
 
 #[test]
 fn a_plain_order_is_never_taken_for_the_payment_with_details_that_has_its_id() {
-    let are_plain = Vec::from_iter((0..24).map(|steps| {
+    for (steps, is_plain_first) in (0..24).flat_map(|it| [(it, false), (it, true)]) {
         let world = World::new();
         let mut cores = Cores::new(&world);
         assert_eq!(cores.pay(&cores.order("first", "Bo", 1)), "committed");
         cores.work(2);
-        let first = cores.books[0].core.pay(cores.order("p", "Bo", 100));
-        world.run();
-        cores.books[1].read(&world);
-        _ = cores.books[1].core.answer(cores.books[1].open());
-        (0..steps).for_each(|_| _ = world.step());
         let plain = Order { account: ACCOUNT, ..order_to("p", "south", ACCOUNT, 100) };
-        let early = cores.pay(&plain);
-        let first = fate(cores.finish(first));
-        let mut fates = [cores.pay(&plain), first];
-        assert!(early == fates[0] || early == "later: under_way", "{early} after {steps} steps");
-        let is_plain = fates[0] == "committed";
-        fates.sort();
+        let mut orders = [cores.order("p", "Bo", 100), plain];
+        orders.rotate_left(is_plain_first.into());
+        let first = cores.books[0].core.pay(&orders[0]);
+        if is_plain_first {
+            world.step();
+        } else {
+            world.run();
+            cores.books[1].read(&world);
+            _ = cores.books[1].core.answer(cores.books[1].open());
+        }
+        (0..steps).for_each(|_| _ = world.step());
+        let early = cores.pay(&orders[1]);
+        assert!(early == "error: paid_before" || early == "later: under_way", "{early} after {steps} steps");
+        let fates = [fate(cores.finish(first)), cores.pay(&orders[1])];
         assert_eq!(fates, ["committed", "error: paid_before"], "after {steps} steps");
         assert_eq!(cores.check(), 101);
-        is_plain
-    }));
-    assert!(are_plain.contains(&true) && are_plain.contains(&false));
+    }
 }
 
 #[test]
@@ -552,4 +553,149 @@ fn a_settlement_that_reuses_a_payments_id_and_reference_is_shown_to_both_cores_o
     let legs = vec![Leg::new(tellers[0], ACCOUNT, -100), Leg::new(tellers[1], ACCOUNT, 100)];
     _ = escrow.settle(Settlement { reference, ..Settlement::new("p", legs) }).wait();
     assert!([100, 200].contains(&cores.check()));
+}
+
+#[test]
+fn an_order_of_the_other_kind_under_a_refunded_id_is_a_conflict() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let root = cores.scheme.banks[0];
+    let plain = |id| Order { account: ACCOUNT, ..order_to(id, "south", ACCOUNT, 100) };
+    assert_eq!(cores.pay(&cores.order("p", "Nobody", 100)), "refunded ac01");
+    let queue = Some(Queueing { deadline: cores.scheme.in_an_hour(), priority: 0 });
+    let repeats =
+        [plain("p"), Order { queue, ..plain("p") }, Order { deadline: Some(Time(1)), ..plain("p") }];
+    for order in &repeats {
+        assert_eq!(cores.pay(order), "error: id_used");
+    }
+    for call in repeats.map(|it| root.pay(it)) {
+        assert_eq!(fate(call.wait()), "error: id_used");
+    }
+    assert_eq!(fate(root.cancel(ACCOUNT, "p").wait()), "refunded ac01");
+    assert_eq!(cores.pay(&cores.order("p", "Nobody", 100)), "refunded ac01");
+
+    assert_eq!(cores.pay(&Order { deadline: Some(Time(1)), ..plain("q") }), "refunded expired");
+    assert_eq!(cores.pay(&cores.order("q", "Nobody", 100)), "error: id_used");
+    assert_eq!(fate(root.payment(ACCOUNT, "q", None).wait().map(Option::unwrap)), "refunded expired");
+    assert_eq!(cores.check(), 0);
+}
+
+#[test]
+fn a_bank_that_has_lost_or_pruned_a_refunds_reason_gives_no_other() {
+    for (is_pruned, repeat) in [false, true].into_iter().flat_map(|it| (0..5).map(move |nth| (it, nth))) {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let backups = cores.scheme.back_up(NORTH);
+        let first = cores.books[0].core.pay(cores.order("p", "Nobody", 100));
+        world.run();
+        assert_eq!(fate(cores.scheme.banks[0].cancel(ACCOUNT, "p").wait()), "refunded cancelled");
+        assert_eq!((fate(first.wait()), cores.check()), ("refunded cancelled".into(), 0));
+        if is_pruned {
+            cores.scheme.prune_bank(0)
+        } else {
+            cores.scheme.restore(&backups)
+        }
+        let plain = Order { account: ACCOUNT, ..order_to("p", "south", ACCOUNT, 100) };
+        let late = |order| Order { deadline: Some(Time(1)), ..order };
+        let [declined, accepted] = ["Nobody", "Bo"].map(|it| cores.order("p", it, 100));
+        let repeats = [late(plain.clone()), plain, late(declined.clone()), declined, accepted];
+        let said = cores.pay(&repeats[repeat]);
+        assert!(said.ends_with("refunded_before"), "{said}: {is_pruned}, {repeat}");
+        assert_eq!(cores.check(), 0);
+    }
+}
+
+#[test]
+fn both_banks_give_the_reason_that_came_first_at_the_payers() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let call = cores.books[0].core.pay(cores.order("p", "Nobody", 100));
+    world.run();
+    cores.books[1].read(&world);
+    world.cut(cores.scheme.kernels[1], cores.scheme.centre.kernel);
+    assert_eq!(fate(cores.scheme.banks[0].cancel(ACCOUNT, "p").wait()), "refunded cancelled");
+    assert_eq!(cores.books[1].core.answer(cores.books[1].open()).wait().unwrap(), [State::Declined]);
+    world.heal();
+    assert_eq!((fate(call.wait()), cores.check()), ("refunded cancelled".into(), 0));
+    for books in &cores.books {
+        assert_eq!(Vec::from_iter(books.ends.values().map(|it| it.code.as_deref())), [Some("cancelled")]);
+    }
+}
+
+#[test]
+fn a_made_up_reference_is_no_loss_of_details() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let Centre { escrow, tellers, .. } = cores.scheme.centre;
+    let reference = Some(format!("{:032x}~{}~details", 7, (world.now() + 10 * SECOND).0));
+    let legs = vec![Leg::new(tellers[0], ACCOUNT, -100), Leg::new(tellers[1], ACCOUNT, 100)];
+    escrow.settle(Settlement { reference, ..Settlement::new("p", legs) }).wait().unwrap();
+    assert_eq!(cores.check(), 100);
+    for bank in &cores.scheme.banks[..2] {
+        assert_eq!(bank.without_details(None, None).wait().unwrap().rows, []);
+    }
+}
+
+#[test]
+fn a_bank_that_is_deployed_anew_fetches_details() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    assert_eq!(cores.pay(&cores.order("p", "Bo", 100)), "committed");
+    let Scheme { kernels: [_, south, _], ledgers, .. } = cores.scheme;
+    world.admin(south, vatkeep_testkit::admin::Command::Terminate { vat: "bank".into() }).unwrap();
+    let bank = world.deploy::<Bank>(south, "bank", bank::run, (ledgers[1].reference(),));
+    world.advance(A_WHILE);
+    assert_eq!(bank.look_up("p").wait().unwrap()[0].details, Some(details("Bo")));
+}
+
+#[test]
+fn dated_payments_with_details_leave_no_row_at_any_party() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    cores.scheme.keep_for_an_hour();
+    cores.scheme.check_level(|scheme| {
+        for (nth, payee) in (100..).zip(["Bo", "Nobody"]) {
+            let deadline = Some(world.now() + 10 * SECOND);
+            let order = order(&crate::queues::dated(&world, nth), "@south", 1);
+            let order = Order { account: ACCOUNT, deadline, details: Some(details(payee)), ..order };
+            let call = scheme.banks[0].pay(order);
+            (0..3).for_each(|_| cores.books.iter_mut().for_each(|it| it.work(&world)));
+            assert_eq!(fate(call.wait()), if payee == "Bo" { "committed" } else { "refunded ac01" });
+        }
+    });
+}
+
+#[test]
+fn a_repeat_is_answered_though_the_banks_clock_has_gone_back() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let deadline = Some(cores.scheme.in_an_hour());
+    let [order, other] = ["p", "q"].map(|id| Order { deadline, ..cores.order(id, "Bo", 100) });
+    let backups = cores.scheme.back_up(NORTH);
+    assert_eq!(cores.pay(&order), "committed");
+    world.skew_clock(cores.scheme.kernels[0], -600_000);
+    assert_eq!(cores.pay(&order), "committed");
+    assert!(cores.pay(&other).contains("at most an hour away"));
+    world.cut(cores.scheme.kernels[0], cores.scheme.centre.kernel);
+    cores.scheme.restore(&backups);
+    assert_eq!(cores.pay(&order), "later: unavailable");
+}
+
+#[test]
+fn a_return_waits_for_the_details_that_a_restored_bank_is_fetching() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let backups = cores.scheme.back_up(SOUTH);
+    assert_eq!(cores.pay(&cores.order("p", "Bo", 100)), "committed");
+    world.cut(cores.scheme.kernels[0], cores.scheme.centre.kernel);
+    cores.scheme.restore(&backups);
+    let give_back = |cores: &mut Cores<'_>| {
+        let deadline = Some(world.now() + 10 * SECOND);
+        let terms = Return { payment: "p".into(), account: ACCOUNT, deadline, ..Return::default() };
+        fate(cores.finish(cores.books[1].core.return_payment(terms)))
+    };
+    assert_eq!(give_back(&mut cores), "later: unavailable");
+    world.heal();
+    cores.work(30);
+    assert_eq!(give_back(&mut cores), "committed");
 }

@@ -287,3 +287,54 @@ fn lines_and_payments_from_either_side_of_the_upgrade_are_listed_returned_and_pr
     assert_eq!(south.statement(1, None, None, None).wait().unwrap().rows, []);
     assert_eq!(ids.map(|id| hub.window_of(id, None).wait().unwrap()), [None; 3]);
 }
+
+#[test]
+fn a_pinned_reader_comes_back_at_the_upgrade_unless_it_was_revoked_or_the_log_was_skipped() {
+    for is_skipped in [false, true] {
+        let world = sandboxed();
+        let scheme = old_scheme_with(&world, ESCROW);
+        let (bank, hub, backups) = (scheme.banks[0], scheme.centre.hub, scheme.back_up(NORTH | HUB));
+        let [revoked, kept] = [(); 2].map(|()| {
+            (
+                world.remote(bank.reader().wait().unwrap()).pin(),
+                world.remote(hub.reader().wait().unwrap()).pin(),
+            )
+        });
+        bank.revoke_given(revoked.0.reference()).wait().unwrap();
+        hub.revoke_given(revoked.1.reference()).wait().unwrap();
+        world.crash(scheme.directory);
+        scheme.restore(&backups);
+        if is_skipped {
+            scheme.ledgers[0].open_without("directory").wait().unwrap();
+            scheme.centre.escrow.open_without("directory").wait().unwrap();
+        }
+        world.restart(scheme.directory);
+        world.upgrade(scheme.centre.kernel, "escrow", built::ESCROW, ()).unwrap();
+        upgrade(&scheme, NORTH | HUB);
+        world.advance(4 * A_WHILE);
+        let answers = [revoked, kept]
+            .map(|(bank, hub)| [bank.currency().wait().is_ok(), hub.window(None).wait().is_ok()]);
+        assert_eq!(answers, [[false; 2], [!is_skipped; 2]]);
+    }
+}
+
+#[test]
+fn a_request_that_0_7_opened_is_not_shown_as_expired_once_it_is_paid_and_pruned() {
+    let world = sandboxed();
+    let mut scheme = old_scheme(&world);
+    scheme.keep_for_an_hour();
+    let fee = request(&crate::queues::dated(&world, 200), 7, world.now() + HOUR / 6);
+    scheme.banks[1].request(&fee).wait().unwrap();
+    upgrade(&scheme, 7);
+    world.upgrade(scheme.kernels[2], "bank", built::BANK, ()).unwrap();
+    let id = crate::requests::full(&fee.id);
+    assert_eq!(fate(scheme.banks[0].accept(1, &id).wait()), "committed");
+    scheme.rows_after(6);
+
+    let north = scheme.kernels[0];
+    world.admin(north, vatkeep_testkit::admin::Command::Terminate { vat: "bank".into() }).unwrap();
+    scheme.banks[0] = world.deploy(north, "bank", built::BANK, (scheme.ledgers[0].reference(),));
+    world.advance(HOUR);
+    let shown = scheme.banks[0].payment(1, &id, None).wait().map(|it| it.map(|it| it.outcome)).map_err(code);
+    assert!(shown == Ok(Some(Outcome::Committed)) || shown == Err("error: paid_before".into()), "{shown:?}");
+}

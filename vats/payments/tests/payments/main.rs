@@ -1,12 +1,14 @@
 mod accounts;
 mod aliases;
 mod answers;
+mod bounds;
 mod cores;
 mod history;
 mod hubs;
 mod left_by_0_6;
 mod left_by_0_7;
 mod losses;
+mod pace;
 mod payrolls;
 mod pruning;
 mod queues;

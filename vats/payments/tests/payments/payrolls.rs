@@ -510,3 +510,14 @@ fn lists_pay_an_account_once_under_all_its_ledgers_names() {
         assert_eq!(scheme.balances(), [800, 1100, 1100]);
     }
 }
+
+#[test]
+fn a_list_does_not_pay_whom_a_row_by_pay_has_only_just_paid() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let row = |nth: u64, account| order_to(&format!("march/{nth:016x}"), "south", account, 1);
+    let list = |order| scheme.banks[0].pay_rows(vec![Order { may_wait: true, ..order }]).wait().unwrap();
+    assert_eq!(list(row(0, 1)), [true]);
+    assert_eq!(fate(scheme.banks[0].pay(row(1, 2)).wait()), "committed");
+    assert_eq!(list(row(2, 2)), [false]);
+}

@@ -645,3 +645,21 @@ fn overdue_payments_are_voided_many_at_a_time() {
     assert_eq!(scheme.fates(["0", "99"]), ["refunded expired"; 2]);
     assert!(cranks() - before < 100, "{}", cranks() - before);
 }
+
+#[test]
+fn a_repeat_of_a_pruned_payment_that_expired_is_not_called_cancelled() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let queue = Some(Queueing { deadline: world.now() + A_WHILE, priority: 0 });
+    for (id, is_cancelled_late) in [("a", false), ("b", true)] {
+        let order = Order { queue, ..order(id, "bo@south", 5000) };
+        scheme.banks[0].pay(&order).wait().unwrap();
+        world.advance(2 * A_WHILE);
+        assert_eq!(scheme.fates([id]), ["refunded expired"]);
+        if is_cancelled_late {
+            assert_eq!(fate(scheme.banks[0].cancel(1, id).wait()), "refunded expired");
+        }
+        scheme.prune_bank(0);
+        assert_eq!(fate(scheme.banks[0].pay(order).wait()), "error: refunded_before");
+    }
+}

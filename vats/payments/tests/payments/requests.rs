@@ -12,7 +12,7 @@ pub fn request(id: &str, amount: i64, expires: Time) -> Request {
     }
 }
 
-fn full(id: &str) -> String {
+pub fn full(id: &str) -> String {
     format!("request~south~{id}")
 }
 

@@ -129,3 +129,52 @@ fn a_payment_that_its_payer_knows_as_paid_is_not_unknown_to_a_payee_that_was_cut
     }
     assert!(were_told_early > 0);
 }
+
+#[test]
+fn a_return_of_a_payment_that_has_yet_to_come_lists_no_holds() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "first", "bo@south", 1);
+    let ids = ["0b5e7a52-6f1c-4d0e-9a43-2c1f8e7d6b10".to_owned()]
+        .into_iter()
+        .chain((1..900).map(|it| it.to_string()));
+    // The payer's ledger never votes, so the payee's has them all on hold.
+    world.cut(scheme.centre.kernel, scheme.kernels[0]);
+    let [north, south, _] = scheme.centre.tellers;
+    for id in ids.clone() {
+        scheme.centre.escrow.settle(Settlement::new(id, vec![Leg::new(north, 1, -1), Leg::new(south, 1, 1)]));
+    }
+    world.advance(Duration::from_secs(1));
+    let give = |payment: &str, account| {
+        fate(scheme.banks[1].return_payment(Return { payment: payment.into(), account, ..part(1, 0) }).wait())
+    };
+    for id in ids.step_by(200) {
+        assert_eq!(give(&id, 1), "later: under_way", "{id}");
+    }
+    assert_eq!([give("900", 1), give("1", 2)], ["error: no_payment"; 2]);
+    let asked = [(1, "1"), (1, "900"), (2, "1")]
+        .map(|(account, id)| scheme.ledgers[1].is_incoming(account, id).wait());
+    assert_eq!(asked, [true, false, false].map(|it| Ok(Some(it))));
+}
+
+#[test]
+fn a_bank_that_has_only_their_lines_knows_every_part() {
+    for parts in [2, 40] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        scheme.pay(0, "x", "bo@south", 100);
+        for number in 1..=parts {
+            assert_eq!(fate(scheme.banks[1].return_payment(part(number, 2)).wait()), "committed");
+        }
+        let end = vatkeep_testkit::admin::Command::Terminate { vat: "bank".into() };
+        world.admin(scheme.kernels[1], end).unwrap();
+        let other =
+            world.deploy::<Bank>(scheme.kernels[1], "bank", bank::run, (scheme.ledgers[1].reference(),));
+        let give = |number, amount| fate(other.return_payment(part(number, amount)).wait());
+        let too_much = 101 - 2 * i64::from(parts);
+        assert_eq!(
+            [give(1, 2), give(parts, 3), give(parts + 1, too_much)],
+            ["committed", "error: id_used", "error: exceeds_payment"]
+        );
+    }
+}

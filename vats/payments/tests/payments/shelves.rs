@@ -8,7 +8,7 @@ const ACCOUNTS: u64 = 200;
 
 impl Scheme<'_> {
     /// Half of them are to one account. IDs come again from other payers, and some settlements have three legs, or are refunded.
-    fn settle_many(&self, numbers: std::ops::Range<u64>) {
+    pub fn settle_many(&self, numbers: std::ops::Range<u64>) {
         let Centre { escrow, tellers, .. } = self.centre;
         let settling = Vec::from_iter(numbers.map(|nth| {
             let (payer, payee) =
@@ -62,7 +62,7 @@ fn id_of(nth: u64) -> String {
     }
 }
 
-fn busy_scheme(world: &World) -> Scheme<'_> {
+pub fn busy_scheme(world: &World) -> Scheme<'_> {
     let scheme = Scheme::new(world);
     scheme.ledgers.iter().for_each(|it| _ = it.open_accounts(10, ACCOUNTS, 1_000_000, None).wait().unwrap());
     scheme

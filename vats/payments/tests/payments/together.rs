@@ -5,7 +5,7 @@ use vatkeep_testkit::{Pending, admin::Command};
 use crate::*;
 
 /// Orders of every kind from the first bank, each with its fate. Each that is paid has a bit of its own as its amount.
-fn medley() -> Vec<(Order, &'static str)> {
+pub fn medley() -> Vec<(Order, &'static str)> {
     let named = |id, to, name: &str, amount| Order { name: Some(name.into()), ..order(id, to, amount) };
     vec![
         (order("a", "bo@south", 1), "committed"),
@@ -272,4 +272,51 @@ fn the_payments_of_several_banks_share_their_cranks() {
     Vec::from_iter((0..300).map(pay)).into_iter().for_each(|it| assert_eq!(fate(it.wait()), "committed"));
     assert!(cranks() - before < 150, "{}", cranks() - before);
     assert_eq!(scheme.balances(), [OPENING; 3]);
+}
+
+#[test]
+fn wrong_names_and_aliases_are_refused_with_no_second_look_up() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let shy = Alias { reveal: Reveal::Nothing, ..alias("shy", 2, "Bo Baker") };
+    scheme.banks[1].set_aliases(vec![shy]).wait().unwrap();
+    let kinds = [("bo", "Bo Bakes"), ("bo", "Cy Cooper"), ("shy", "Bo Baker"), ("nobody", "Bo Baker")];
+    let wrong = |nth: usize| {
+        let (alias, name) = kinds[nth % 4];
+        Order { name: Some(name.into()), ..order(&nth.to_string(), &format!("{alias}@south"), 1) }
+    };
+    // One that may be queued is in no lot.
+    let queue = Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 });
+    let alone = [0, 1, 2, 3].map(|nth| scheme.banks[0].pay(Order { queue, ..wrong(nth) }).wait());
+    let codes = ["error: name_mismatch", "error: name_mismatch", "error: name_unchecked", "error: no_alias"];
+    assert_eq!(alone.clone().map(fate), codes);
+    let cranks = || world.status(scheme.centre.kernel).counters.cranks;
+    for (count, most_cranks) in [(20, 10), (100, 300)] {
+        let before = cranks();
+        for (nth, paying) in scheme.pay_together((0..count).map(wrong)).into_iter().enumerate() {
+            assert_eq!(paying.wait(), alone[nth % 4]);
+        }
+        assert!(cranks() - before < most_cranks, "{count}: {}", cranks() - before);
+    }
+}
+
+#[test]
+fn no_backup_pays_what_its_client_has_heard_to_have_failed() {
+    // A payroll's row goes by itself.
+    let row = order_to("march/0123456789abcdef", "west", 1, OPENING + 1);
+    let orders = [order_to("x", "west", 1, OPENING + 1), order("x", "cy@west", OPENING + 1), row];
+    for (lost, order) in [HUB, NORTH].into_iter().flat_map(|lost| orders.iter().map(move |it| (lost, it))) {
+        for steps in 1..14 {
+            let world = World::new();
+            let scheme = Scheme::new(&world);
+            let paying = scheme.banks[0].pay(Order { may_wait: true, ..order.clone() });
+            (0..steps).for_each(|_| _ = world.step());
+            let backups = scheme.back_up(lost);
+            assert_eq!(fate(paying.wait()), "later: insufficient_funds");
+            scheme.pay(1, "funds", "ann@north", 5);
+            scheme.restore(&backups);
+            world.advance(5 * A_WHILE);
+            assert_eq!(scheme.balances(), [OPENING + 5, OPENING - 5, OPENING], "{lost}, {steps}: {order:?}");
+        }
+    }
 }

@@ -115,7 +115,7 @@ impl Escrow {
         let was_refunded =
             |it: &Reason| it.code == Cause::RefundedBefore && *it != Why::RefundedBefore.into();
         attempt.id_per_payer
-            && self.retention.check(&attempt.id).is_err()
+            && self.retention.may_have_forgotten(attempt.id.date().or_else(|| attempt.id.date_as_request()))
             && (attempt.owner().is_some_and(|it| it.escrow == self.name)
                 || attempt.reason().is_some_and(|it| was_refunded(it)))
     }

@@ -134,7 +134,9 @@ impl Escrow {
         end: (Outcome, bool),
         horizon: Time,
     ) {
-        if self.retention.forget(id, horizon) {
+        // An ID that is its payer's own is judged by that ledger.
+        let date = id.date().or_else(|| id.date_as_request().filter(|_| payer.is_some()));
+        if self.retention.forget(date, horizon) {
             self.numbers.set_many([(id.key_of(payer.as_ref(), self.counts.salt), None::<u64>)]);
         } else if end != Found::USUAL {
             self.outcomes.unusual.insert(&number, &(end.0 == Outcome::Committed, end.1));

@@ -108,7 +108,7 @@ pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>
             let rank = if desk.is_some() { Rank::Payee } else { Rank::Plain };
             let teller = escrow.new_teller(this, name.to_owned(), Accounts(Vec::new()), rank)?;
             if desk.is_some() {
-                escrow.note_payee(teller);
+                escrow.note_payee(party::id_of(teller));
             }
             escrow.payees.given_by(desk).insert(name, &teller);
             Ok(teller)
@@ -117,9 +117,9 @@ pub(super) async fn payee(this: Ref<Escrow>, name: &str, desk: Option<Ref<Desk>>
 }
 
 impl Escrow {
-    pub(super) fn note_payee(&mut self, teller: Ref<Teller>) {
-        self.payees.gifts.insert(&party::id_of(teller), &());
-        self.log(&Act::Payee(party::id_of(teller)));
+    pub(super) fn note_payee(&mut self, id: u64) {
+        self.payees.gifts.insert(&id, &());
+        self.log(&Act::Payee(id));
     }
 
     /// Revokes the tellers that desks gave.

@@ -10,7 +10,7 @@ use super::{
     routes::{Atlas, MOST_KNOWN},
 };
 use crate::{
-    Accounts, Cause, PATIENCE, Side,
+    Accounts, Cause, PATIENCE, Side, Sketch,
     id::Id,
     ledger::{IdState, LedgerAgent, LedgerAgentCalls},
     party::{self, Deed, Kind, Rank, Role},
@@ -92,6 +92,35 @@ impl Escrow {
         })
     }
 
+    pub(super) fn kind_of(this: Ref<Self>, sketch: &Sketch) -> Option<Kind> {
+        let rank = match () {
+            () if sketch.has_row() => Rank::Payee,
+            () if sketch.is_home_teller => Rank::Home,
+            () => Rank::Plain,
+        };
+        let teller =
+            sketch.object(this).map(|Teller { ledger, debit, .. }| Kind::Teller { ledger, debit, rank });
+        teller
+            .or_else(|| sketch.object(this).map(|_: Desk| Kind::Desk))
+            .or_else(|| sketch.object(this).map(|_: EscrowReader| Kind::EscrowReader))
+    }
+
+    /// As `give_again`, for a deed that was drawn from this.
+    pub(super) fn give_sketched(
+        &mut self,
+        this: Ref<Self>,
+        deed: &Deed,
+        sketch: &Sketch,
+    ) -> Result<Option<Ref>> {
+        if let Kind::Teller { rank: Rank::Payee, .. } = deed.kind {
+            if sketch.were_payees_stopped {
+                return Ok(None);
+            }
+            self.note_payee(deed.id);
+        }
+        self.give_again(this, deed).map(Some)
+    }
+
     pub(super) fn draw_deed(&mut self, given: Ref) {
         party::draw_deed::<Desk>(self, given, |_| Some(Kind::Desk));
         party::draw_deed::<EscrowReader>(self, given, |_| Some(Kind::EscrowReader));
@@ -101,7 +130,7 @@ impl Escrow {
         }
         let (ledger, debit) = teller.read(|it| (it.ledger.clone(), it.debit.clone()));
         let rank = if self.payees.of_desks.get(&ledger) == Some(teller) {
-            self.note_payee(teller);
+            self.note_payee(party::id_of(teller));
             Rank::Payee
         } else if self.home_tellers.contains(&teller.fingerprint()) {
             Rank::Home

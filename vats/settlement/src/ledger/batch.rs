@@ -128,7 +128,8 @@ impl Batch {
         (self.ends.ended, self.ends.latest) = (self.ends.ended | 1 << nth, self.ends.latest.max(at));
     }
 
-    fn entry(&self, nth: usize) -> &[u8] {
+    /// It begins with its ID.
+    pub fn entry(&self, nth: usize) -> &[u8] {
         let [.., low, high] = self.slots()[nth];
         &self.shares.entries[u16::from_le_bytes([low, high]).into()..]
     }

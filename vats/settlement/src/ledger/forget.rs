@@ -3,7 +3,7 @@
 //! A *pass* goes through every connection's tries that are apart, and then through their batches. A batch goes as a whole.
 
 use super::{Act, Ledger, TryName, keys::Key, lines::declare_lines, share::PackedShare};
-use crate::party::Role;
+use crate::{id::Id, party::Role};
 
 /// The legs that one call deals with. A row counts for at least so many.
 const SLICE_LEGS: usize = 1000;
@@ -38,7 +38,7 @@ impl Ledger {
             (self.swept, from) = if shares.is_empty() { (connection, 0) } else { (connection - 1, last) };
             room = room.saturating_sub(ROW_LEGS.max(shares.iter().map(|(_, share)| share.moves.len()).sum()));
             declare_lines(shares.len() as u64);
-            let has_keys = |(_, share): &(_, PackedShare)| self.retention.forget(&share.id, horizon);
+            let has_keys = |(_, share): &(_, PackedShare)| self.retention.forget(share.id.date(), horizon);
             dated.extend(
                 shares.into_iter().filter(has_keys).map(|(number, share)| ((connection, number), share)),
             );
@@ -48,6 +48,13 @@ impl Ledger {
             self.forget_keys(&dated);
         }
         is_done
+    }
+
+    pub(super) fn forget_request(&mut self, id: &Id, account: u64) {
+        let is_held = matches!(self.key_of(id, account), Some(Key::Try(name)) if self.tries.is_held(name));
+        if id.date_as_request().is_some() && !is_held {
+            self.remove_key(id, account);
+        }
     }
 
     fn forget_keys(&mut self, tries: &[(TryName, PackedShare)]) {

@@ -7,7 +7,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Acceptance, Act, Ledger, Recalled, migrate::too_old};
 use crate::{
-    Accounts, Cause, Decision, Drift, Page,
+    Accounts, Cause, Decision, Drift, Page, Sketch,
     cause::Reason,
     check_name, is_default,
     party::{self, Deed, Kind, Role},
@@ -259,6 +259,11 @@ impl Ledger {
         });
         self.change_mandate(&name, &grant);
         Ok(mandate)
+    }
+
+    pub(super) fn sketched_mandate(this: Ref<Self>, sketch: &Sketch) -> Option<Kind> {
+        let (Mandate { name, .. }, Grant { generation, .. }) = (sketch.object(this)?, sketch.row(this)?);
+        Some(Kind::Mandate { name: name?, generation })
     }
 
     /// The one object of a mandate, unless it was revoked since the deed. Its terms are the log's, so the deed has none.

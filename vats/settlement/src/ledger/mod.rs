@@ -599,9 +599,23 @@ impl Ledger {
         Ok(state)
     }
 
+    /// For that vat: whether a hold under this ID would credit the account. `None` if only `holds` can tell.
+    pub fn is_incoming(&self, account: u64, id: String) -> Option<bool> {
+        let shares =
+            self.tries.held_under(&Id::of(&id)).filter(|_| self.earlier.holds.iter().next().is_none())?;
+        Some(shares.iter().flat_map(|it| &it.moves).any(|it| it.account == account && it.amount > 0))
+    }
+
     /// For that vat. An unused ID that is dated up to this time can no longer be paid, unless it is awaited.
     pub fn too_old_through(&self) -> Time {
         self.retention.floor
+    }
+
+    /// For that vat, which refuses these dated requests for good. Each is an account and an ID.
+    pub fn forget_requests(&mut self, keys: Vec<(u64, String)>) -> Result<()> {
+        ensure!(keys.len() <= 1000, "name at most 1000 requests in one call");
+        keys.iter()
+            .try_for_each(|(account, id)| check_id(id).map(|()| self.forget_request(&Id::of(id), *account)))
     }
 
     /// For that vat, which has no such order any more.

@@ -15,10 +15,13 @@ use super::{
     share::PackedShare,
 };
 use crate::{
-    packing::{append, unpack},
+    id::Id,
+    packing::{append, pack, unpack},
     resync::Dated,
     wire::{DEAL_FACT, End, Share},
 };
+
+const MOST_SEARCHED: usize = 500;
 
 pub(super) type TryName = (ConnectionNo, u64);
 
@@ -283,6 +286,25 @@ impl Tries {
             })
         });
         merge(self.held.iter_from(&from).map(|(name, row)| (name, Held::from_row(&row))), batched)
+    }
+
+    /// The shares that are on hold under an ID, unless there are too many rows to search in one crank.
+    pub fn held_under(&self, id: &Id) -> Option<Vec<PackedShare>> {
+        #[derive(serde::Serialize)]
+        struct Start(#[serde(with = "crate::id::Packed")] Id);
+        let (start, mut shares, mut rows) = (pack(&Start(id.clone())), Vec::new(), 0..MOST_SEARCHED);
+        for ((name, _), ends) in self.open_batches.iter() {
+            rows.next()?;
+            let batch = Batch { shares: self.batches.get(&name).expect(WHOLE), ends };
+            let is_its = |nth: &usize| batch.is_held(*nth) && batch.entry(*nth).starts_with(&start);
+            shares.extend((0..batch.len()).filter(is_its).map(|nth| batch.share(nth)));
+        }
+        for (_, row) in self.held.iter() {
+            rows.next()?;
+            shares.extend(Some(Held::from_row(&row).share).filter(|it| it.id == *id));
+        }
+        vatkeep_sdk::declare_items(rows.start / 4);
+        Some(shares)
     }
 
     pub fn holds_of(&self, connection: ConnectionNo, from: u64) -> impl Iterator<Item = (TryName, Held)> {

@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use vatkeep_sdk::{Object, prelude::*};
 
 use super::{Party, Role};
-use crate::{Accounts, Cause};
+use crate::{Accounts, Cause, Sketch};
+
+pub(crate) const LACKS_LOG: &str =
+    "the vat cannot tell whether this was revoked, since it lacks the log of that time";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Gift {
@@ -133,19 +136,38 @@ pub(crate) async fn revive<R: Role>(
     deed: &Deed,
     make: impl Fn(&mut R) -> Result<Option<Ref>> + Sync,
 ) -> Result<Option<Ref>> {
+    let party = sure_party(this).await?;
+    if party.read(|party| [Some(deed.id), deed.mark].iter().flatten().any(|id| party.revoked.contains(id))) {
+        return Ok(None);
+    }
+    ensure!(party.read(|party| party.eras.contains(&deed.era)), "{LACKS_LOG}");
+    this.update(make)
+}
+
+/// Answers the kernel's `revive_sketch`. `make` gets a deed such as [`draw_deed`] would have given.
+pub(crate) async fn revive_sketch<R: Role>(
+    this: Ref<R>,
+    sketch: &Sketch,
+    kind: Option<Kind>,
+    make: impl Fn(&mut R, &Deed) -> Result<Option<Ref>> + Sync,
+) -> Result<Option<Ref>> {
+    let (party, id) = (sure_party(this).await?, sketch.fingerprint);
+    let kind = kind.ok_or("the vat cannot make such an object again")?;
+    // Version 0.7 takes a fingerprint out of `revoked` if another object gets it.
+    if party.read(|party| party.revocations_of(id)) > 0 {
+        return Ok(None);
+    }
+    sketch.check_log()?;
+    this.update(|role| make(role, &Deed { id, era: era(role), kind: kind.clone(), mark: Some(random()) }))
+}
+
+async fn sure_party<R: Role>(this: Ref<R>) -> Result<Ref<Party>> {
     vatkeep_sdk::check_is_kernel()?;
     let party = this.read(R::party);
     while let Some(sure) = party.update(Party::when_sure) {
         sure.await?;
     }
-    if party.read(|party| [Some(deed.id), deed.mark].iter().flatten().any(|id| party.revoked.contains(id))) {
-        return Ok(None);
-    }
-    ensure!(
-        party.read(|party| party.eras.contains(&deed.era)),
-        "the vat cannot tell whether this was revoked, since it lacks the log of that time"
-    );
-    this.update(make)
+    Ok(party)
 }
 
 impl Party {

@@ -17,7 +17,8 @@ mod waits;
 pub(crate) use consult::{Turn, consult_anew, enrol, notice, record_again, roll, take_turn, trust_operator};
 pub use gifts::Deed;
 pub(crate) use gifts::{
-    Gift, Kind, Rank, draw_deed, era, give, id_of, new_deed, revive, revoke_id, revoke_if_late, take_back,
+    Gift, Kind, LACKS_LOG, Rank, draw_deed, era, give, id_of, new_deed, revive, revive_sketch, revoke_id,
+    revoke_if_late, take_back,
 };
 pub(crate) use log::{await_log, recorded};
 pub use notes::Notes;

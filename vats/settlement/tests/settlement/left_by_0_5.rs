@@ -157,7 +157,11 @@ impl<'w> Market<'w> {
     }
 
     /// Returns the buyer.
-    fn open_deal(&self, arbiter: Remote<'w, Any>, id: &str) -> Result<Remote<'w, Any>, vatkeep_sdk::Error> {
+    pub fn open_deal(
+        &self,
+        arbiter: Remote<'w, Any>,
+        id: &str,
+    ) -> Result<Remote<'w, Any>, vatkeep_sdk::Error> {
         let parties: Parties = arbiter.call("open", (id, self.swap(id, 250).legs)).wait()?;
         Ok(self.world.remote(parties.buyer))
     }

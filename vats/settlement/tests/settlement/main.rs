@@ -32,6 +32,7 @@ mod losses;
 mod lost_files;
 mod old_stores;
 mod pinned;
+mod pinned_by_0_7;
 mod reconnecting;
 mod recovery;
 mod releases;

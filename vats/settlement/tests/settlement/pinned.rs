@@ -5,18 +5,18 @@ use std::time::Duration;
 use crate::{by_name::*, recovery::*, *};
 
 impl Market<'_> {
-    fn pinned<T>(&self, given: Pending<'_, Ref<T>>) -> Ref<T>
+    pub fn pinned<T>(&self, given: Pending<'_, Ref<T>>) -> Ref<T>
     where
         Ref<T>: vatkeep_sdk::Data,
     {
         self.world.remote(given.wait().unwrap()).pin().reference()
     }
 
-    fn new_teller(&self) -> Ref<Teller> {
+    pub fn new_teller(&self) -> Ref<Teller> {
         self.pinned(self.escrow.teller(NAMES[0], Accounts::range(1, 1)))
     }
 
-    fn pays(&self, id: &str, teller: Ref<Teller>, account: u64) -> bool {
+    pub fn pays(&self, id: &str, teller: Ref<Teller>, account: u64) -> bool {
         let legs = vec![Leg::new(teller, account, -1), Leg::new(self.tellers[1], 2, 1)];
         self.escrow.settle(Settlement::new(id, legs)).wait().is_ok_and(|it| it.outcome == Outcome::Committed)
     }
@@ -173,7 +173,7 @@ fn a_store_of_0_7_gives_them_again_once_it_is_upgraded_unless_it_has_skipped_the
 }
 
 impl Market<'_> {
-    fn new_mandate(&self, name: &str) -> Ref<vatkeep_settlement::Mandate> {
+    pub fn new_mandate(&self, name: &str) -> Ref<vatkeep_settlement::Mandate> {
         self.pinned(self.ledgers[0].mandate(name, any_terms()))
     }
 
@@ -274,40 +274,4 @@ fn what_a_party_gave_before_its_operators_word_outlasts_the_next_restore_unless_
     restore(&world, &backups);
     assert_eq!([kept, revoked].map(|it| world.remote(it).address().wait().is_ok()), [true, false]);
     assert!(market.pays("x", teller, 1));
-}
-
-#[test]
-fn what_0_7_gave_after_the_backup_comes_back_if_its_vat_was_upgraded_before_the_loss() {
-    assert_eq!([true, false].map(outlasts_a_restore), [[true; 3], [false; 3]]);
-}
-
-#[test]
-#[should_panic = "a pinned URL has died"]
-fn known_issue_what_a_vat_of_0_7_gave_on_an_upgraded_kernel_dies_in_a_restore() {
-    assert_eq!(outlasts_a_restore(false), [true; 3], "a pinned URL has died");
-}
-
-/// Whether a teller, a desk and a mandate of 0.7 do.
-fn outlasts_a_restore(is_upgraded: bool) -> [bool; 3] {
-    let world = sandboxed();
-    let market = Enrolled::of(Market::new(&world, ESCROW_0_7, LEDGER_0_7));
-    let upgrade = || {
-        world.upgrade(market.hub, "escrow", vatkeep_vats::ESCROW, ()).unwrap();
-        world.upgrade(market.banks[0], "ledger", vatkeep_vats::LEDGER, ()).unwrap();
-        world.advance(4 * A_WHILE);
-    };
-    let backups = back_up(&world, &[market.hub, market.banks[0]]);
-    let [revoked, kept] = [(); 2].map(|()| market.new_teller());
-    let mandates = ["revoked", "kept"].map(|name| market.new_mandate(name));
-    let desk = world.remote(market.escrow.desk().wait().unwrap());
-    is_upgraded.then(upgrade);
-    desk.pin();
-    market.escrow.revoke_teller(revoked).wait().unwrap();
-    market.ledgers[0].revoke_mandate("revoked").wait().unwrap();
-    restore(&world, &backups);
-    upgrade();
-    assert!(!market.pays("a", revoked, 1) && !market.pays("theft", kept, 2));
-    let [of_revoked, of_kept] = mandates.map(|it| world.remote(it).address().wait().is_ok());
-    assert!(!of_revoked);
-    [market.pays("b", kept, 1), desk.status("b").wait().is_ok(), of_kept]
 }

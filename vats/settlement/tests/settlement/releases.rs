@@ -1,5 +1,6 @@
 //! The modules that earlier versions shipped.
 
+pub const ARBITER_0_7: &[u8] = include_bytes!("../../../arbiter/tests/0.7.0/arbiter.wasm");
 pub const ESCROW_0_7: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/escrow.wasm");
 pub const LEDGER_0_7: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/ledger.wasm");
 pub const ESCROW_0_6: &[u8] = include_bytes!("../0.6.0/escrow.wasm");

@@ -217,6 +217,7 @@ impl VatStep<'_> {
                     let by = |_: &Self| format!("vat {}", call.caller_address().unwrap_or_default());
                     self.note_call(Way::Vat(vat, target), call, by);
                 }
+                self.note_any_doubt(vat, target, call);
                 ran.unwrap_or_else(|error| self.fail(call.reply, &call.method, error));
             }
             Task::Resume(id) => {

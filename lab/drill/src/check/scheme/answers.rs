@@ -135,7 +135,11 @@ pub fn check(run: &Run, paid: &Paid, findings: &mut Findings) {
             (Answer::Declined(code), _) => op.returns.is_some_and(|of| is_return_declined_rightly(of, code)),
             _ => false,
         };
-        let is_stale = is_early(answer) && run.faults.may_be_unfenced(&run.workload, op.origin, *ended);
+        let awaited = op.returns.and_then(|of| match answer {
+            Answer::Declined(code) if code == "no_payment" => run.track(of.payment),
+            _ => Some(&run.tracks[returns[&of.payment][0]]).filter(|_| is_early(answer) && of.part > 1),
+        });
+        let is_stale = awaited.is_some_and(|it| run.faults.may_be_unfenced(it, op.origin, *ended));
         findings.require(is_right || is_stale, 7, "a call to a bank got the wrong answer", example);
     }
 }

@@ -1,6 +1,6 @@
 //! One call's life at a bank's client: its tries, its look-ups and its late repeat, each recorded with its answer.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -181,6 +181,9 @@ pub async fn submit(site: &Site, op: Operation, late: bool, on_outcome: impl FnO
                 key += u32::from(its_key == Some(key) && !matches!(answer, Answer::Lost(_) | Answer::Refused(_)));
             }
             () = sleep_until(next) => {
+                if site.has_stopped_clients.load(Relaxed) {
+                    return waiting.for_each(|_| async {}).await;
+                }
                 if retries_left > 0 || unanswered == 0 {
                     waiting.push(send(Some((tries, key))));
                     (tries, unanswered) = (tries + 1, unanswered + 1);

@@ -103,6 +103,9 @@ pub struct CorePage {
     /// If the bank has been restored since the cursor: the number after which rows come anew.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_shared: Option<u64>,
+    /// What the hub calls this bank, once it has had an offer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_name: Option<String>,
 }
 
 #[record]
@@ -257,7 +260,13 @@ impl Clearing {
         vatkeep_sdk::declare_items(rows.len());
         let last = start + rows.len() as u64;
         let (next, more) = (notices::own_cursor(self.history, last), last < self.last_row);
-        Ok(CorePage { rows, next, more, last_shared: is_restored.then_some(start) })
+        Ok(CorePage {
+            rows,
+            next,
+            more,
+            last_shared: is_restored.then_some(start),
+            own_name: self.name.clone(),
+        })
     }
 
     pub(super) fn list(&self, entries: impl Iterator<Item = (Name, Entry)>) -> Vec<CorePayment> {

@@ -122,11 +122,16 @@ pub(super) async fn reply(sent: Promise<Bytes>) -> Result<Bytes> {
 }
 
 /// For a letter that the bank's hub has passed on.
-pub(in crate::bank) fn receive(bank: Ref<Bank>, from: &str, packed: &[u8]) -> Result<Bytes> {
+pub(in crate::bank) fn receive(
+    bank: Ref<Bank>,
+    (from, to): (&str, &Option<String>),
+    packed: &[u8],
+) -> Result<Bytes> {
     let letter = postcard::from_bytes(packed).ok().filter(Letter::is_sound);
     let (letter, this) = (letter.ok_or("this bank cannot read the letter")?, clearing(bank));
     let letter = letter.without_repeats();
     this.update(|it| {
+        it.name.clone_from(to);
         match &letter {
             Letter::Offers(offers) => it.take_offers(this, from, offers),
             Letter::Verdicts(account, verdicts) => it.take_verdicts(this, from, *account, verdicts),

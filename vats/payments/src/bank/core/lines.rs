@@ -107,6 +107,8 @@ impl Clearing {
                     continue;
                 }
             }
+            // Any settlement can have such a reference, and a bank that has lost nothing has had every true one's details.
+            paid.is_given_up = paid.details.is_none() && !self.may_have_lost(paid.terms.deadline);
             ends.add(&name, &mut paid, State::Committed, None);
             self.entries.insert(&name, &paid);
         }

@@ -83,7 +83,7 @@ struct Entry {
     state: State,
     why: Option<Why>,
     details: Option<Spot>,
-    /// The other bank lacks its details too.
+    /// The other bank lacks its details too, or it never had any.
     is_given_up: bool,
     /// The rest is for one that this bank pays. The payee's settlement account, once it is known.
     payee: u64,
@@ -133,6 +133,12 @@ pub struct Clearing {
     history: u64,
     /// When that was entered, if a restore began it.
     restored: Option<Time>,
+    /// When this vat took the place of one that had other payments.
+    #[serde(default, rename = "replaced")]
+    replaced: Option<Time>,
+    /// What the hub called this bank, with the latest letter.
+    #[serde(default, rename = "name")]
+    name: Option<String>,
     identity: u64,
     news: Bell,
     /// The latest round of sweeping, and by when the next begins unless that one has failed.
@@ -191,6 +197,12 @@ impl Clearing {
     #[on_group_end]
     async fn sweep(this: Ref<Self>) {
         sweep::round(this).await
+    }
+
+    /// Whether a payment with this deadline may be from before a restore, or from the vat that this one has replaced.
+    fn may_have_lost(&mut self, deadline: Time) -> bool {
+        self.enter_history();
+        self.restored.max(self.replaced).is_some_and(|it| deadline <= it + LONGEST + receiving::SKEW)
     }
 
     fn next_serial(&mut self) -> u64 {
@@ -265,6 +277,8 @@ impl Clearing {
             plain: Default::default(),
             history: 0,
             restored: None,
+            replaced: None,
+            name: None,
             identity: random(),
             news: Bell::default(),
             round: 0,
@@ -286,6 +300,10 @@ impl Bank {
     /// The first stands.
     pub(super) fn take_core(&self, account: u64) {
         self.clearing().update(|it| it.account = it.account.or(Some(account)));
+    }
+
+    pub(super) fn note_predecessor(&self) {
+        self.clearing().update(|it| it.replaced = Some(now()));
     }
 
     fn settlement_account(&self) -> Option<u64> {
@@ -321,7 +339,7 @@ async fn pass_deadlines(bank: Ref<Bank>, account: u64) -> Result<(Time, Vec<Stri
     let passed = answer(THE_LEDGER, PATIENCE, ledger.call("pass_deadlines", (account,))).await?;
     let (mut held, mut after) = (Vec::new(), None);
     loop {
-        let listing = ledger.call::<Page<Hold, String>>("holds", (after,));
+        let listing = ledger.call::<Page<Hold, String>>("holds", (after, 1000));
         let page = answer(THE_LEDGER, PATIENCE, listing).await?;
         held.extend(page.rows.into_iter().map(|it| it.id));
         after = page.next;

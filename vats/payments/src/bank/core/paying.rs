@@ -14,15 +14,15 @@ use super::{
 use crate::{
     PATIENCE, Refusal, answer,
     bank::{
-        Bank, IdState, NO_HUB, Order, OrderKey, Payee, Payment, Return,
-        orders::{check_terms, other_terms},
+        Bank, IdState, Kept, NO_HUB, Order, OrderKey, Payee, Payment, Return,
+        orders::{check_terms, other_terms, paid_before},
         sendings::id_state,
         trips::{Client, Trip},
     },
     check_text,
     companion::{Companion, be_informed},
     for_now, is_lasting,
-    messages::{Outcome, PAID_BEFORE, Side},
+    messages::{Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side},
     refusal, under_way,
 };
 
@@ -48,10 +48,17 @@ impl Draft {
         ensure!(!key.1.contains('\0'), "with details, an ID cannot have a zero byte");
         check_terms(amount, None)?;
         let deadline = deadline.ok_or("a payment with details needs a `deadline`")?;
-        ensure!(deadline <= now() + LONGEST, "with details, a deadline is at most an hour away");
         let details = details.pack()?;
         let terms = Terms { account: key.0, amount, hash: hash_of(&details), deadline };
         Ok(Self { name: terms.name(&key.1, Direction::Out), bank: bank.to_owned(), terms, details, payee: 0 })
+    }
+
+    fn is_too_far(&self) -> bool {
+        self.terms.deadline > now() + LONGEST
+    }
+
+    fn key(&self) -> OrderKey {
+        (self.name.2, self.name.0.clone())
     }
 
     fn of(order @ Order { to, amount, reference, name, deadline, .. }: &Order) -> Result<Self> {
@@ -198,9 +205,14 @@ impl Clearing {
         let (batch, mut drafts, mut replies) = (self.next_serial(), Vec::new(), Replies::new());
         for (place, order) in orders {
             match Draft::of(order) {
-                Ok(draft) if is_ready => drafts.push((draft, Some((batch, place)))),
+                Ok(draft) if is_ready && !draft.is_too_far() => drafts.push((draft, Some((batch, place)))),
                 _ => replies.alone(place),
             }
+        }
+        let keys = Vec::from_iter(drafts.iter().map(|it| it.0.key()));
+        let mut are_plain = self.bank.read(|it| it.may_be_plain(&keys)).into_iter();
+        for (_, seat) in drafts.extract_if(.., |_| are_plain.next() == Some(true)) {
+            seat.inspect(|(_, place)| replies.alone(*place));
         }
         let mut open = 0;
         for (is_new, (_, seat)) in self.begin(this, &drafts).into_iter().zip(&drafts) {
@@ -211,6 +223,17 @@ impl Clearing {
             self.batches.insert(&batch, &(answers, open));
         }
         answers.send(replies);
+    }
+
+    /// A repeat's deadline may seem too far, if the clock has gone back.
+    fn check_if_new(&mut self, draft: &Draft) -> Result<()> {
+        const TOO_FAR: &str = "with details, a deadline is at most an hour away";
+        match self.entries.get(&draft.name) {
+            Some(_) => Ok(()),
+            None if draft.is_too_far() && self.may_have_lost(now()) => Err(for_now("unavailable", TOO_FAR)),
+            None if draft.is_too_far() => Err(TOO_FAR.into()),
+            None => self.bank.read(|bank| bank.conflict_with_plain(&draft.key())).map_or(Ok(()), Err),
+        }
     }
 
     /// `None` unless it is open.
@@ -254,7 +277,46 @@ impl Bank {
             clearing.update(|it| it.take_orders(clearing, of_kind(true), answers));
         }
         of_kind(false).next()?;
-        this.update(|bank| bank.begin_trip(this, of_kind(false), Client::Batch(answers)))
+        this.update(|bank| bank.begin_trip(this, of_kind(false), Client::Batch(answers))).into_trip()
+    }
+
+    /// Whether each is the ID of a payment with details. An ID is the first order's that has it, of either kind.
+    pub(in crate::bank) fn have_details(&self, keys: &[OrderKey]) -> Vec<bool> {
+        let names = || keys.iter().map(|(account, id)| (id.clone(), 0, *account));
+        self.clearing().read(|it| match it.serial {
+            0 => vec![false; keys.len()],
+            _ => it.entries.get_many(names()).iter().map(Option::is_some).collect(),
+        })
+    }
+
+    fn may_be_plain(&self, keys: &[OrderKey]) -> Vec<bool> {
+        self.orders.get_many(keys).iter().zip(self.lots.have(keys)).map(|it| it.0.is_some() || it.1).collect()
+    }
+
+    /// For a plain order.
+    pub(in crate::bank) fn conflict_with_details(&self, (account, id): &OrderKey) -> Option<Error> {
+        let name = &(id.clone(), 0, *account);
+        let conflict = |it: Entry| if it.state.is_end() { it.refuse_other(name) } else { under_way(id) };
+        self.clearing().read(|it| it.entries.get(name).map(conflict))
+    }
+
+    /// For an order with details. A plain one that found its ID refunded may have been only a repeat of this.
+    fn conflict_with_plain(&self, key @ (_, id): &OrderKey) -> Option<Error> {
+        let Some(Kept { payment, .. }) = self.order(key) else {
+            return self.lots.is_arriving(key).then(|| under_way(id));
+        };
+        match payment.outcome {
+            Outcome::Pending => Some(under_way(id)),
+            Outcome::Committed => Some(paid_before(&payment)),
+            Outcome::Refused => None,
+            _ => (payment.code.as_deref() != Some(REFUNDED_BEFORE)).then(|| other_terms(id)),
+        }
+    }
+
+    /// Of any account, in or out.
+    pub(in crate::bank) fn ids_with_details(&self, root: &str, most: usize) -> Vec<String> {
+        self.clearing()
+            .read(|it| it.entries.beginning_with(root).take(most).map(|(name, _)| name.0).collect())
     }
 
     /// One with details, if it has ended.
@@ -270,6 +332,7 @@ async fn take(bank: Ref<Bank>, draft: impl Fn(&Clearing) -> Result<Draft> + Sync
     let this = clearing(bank);
     let (payment, end) = this.update(|it| {
         let drafts = [(draft(it)?, None)];
+        it.check_if_new(&drafts[0].0)?;
         it.begin(this, &drafts);
         let Draft { name, bank, terms, .. } = &drafts[0].0;
         match it.entries.get(name).expect("it has just been stored, if not before") {
@@ -332,6 +395,9 @@ pub(in crate::bank) async fn pay_return(bank: Ref<Bank>, terms: &Return, part: &
             paid.pop()?.details.map(|it| Details { payer: it.payee, payee: it.payer, ..it })
         };
         let details = terms.details.clone().or_else(first);
+        if details.is_none() && it.received(terms).next().is_some_and(|(_, first)| !first.is_given_up) {
+            return Err(for_now("unavailable", "the bank is fetching that payment's details"));
+        }
         let details = details.ok_or("the bank lacks that payment's details; give the return's `details`")?;
         let details = of_return(terms, details);
         let draft = Draft::new(&part.key(), &part.payee.ledger, part.amount, terms.deadline, &details)?;

@@ -10,11 +10,11 @@ use super::{
     letters::{Letter, NO_CORE, Offer, Post, check_why, why},
     pass_deadlines,
 };
-use crate::messages::{EXPIRED, TIME_IS_UP};
+use crate::messages::{EXPIRED, REFUNDED_BEFORE, TIME_IS_UP};
 
 const MOST_VERDICTS: usize = 1000;
 /// How far the payer's clock may be ahead.
-const SKEW: Duration = Duration::from_secs(300);
+pub(super) const SKEW: Duration = Duration::from_secs(300);
 
 /// A core's answer to an offer.
 #[record]
@@ -134,18 +134,19 @@ impl Clearing {
     pub(super) fn take_refunds(&mut self, from: &str, refunds: &[(String, Terms, Why)]) {
         let names = Vec::from_iter(refunds.iter().map(|(id, terms, _)| terms.name(id, Direction::In)));
         self.revise(&names, |place, name, entry, ends| {
-            let why = Some(refunds[place].2.clone());
+            // The payer's bank knows what came first, unless it has lost that.
+            let theirs = &refunds[place].2;
+            let why = entry.why.clone().filter(|_| theirs.0 == REFUNDED_BEFORE).or(Some(theirs.clone()));
             entry.bank == from && ends.release(name, entry, why)
         });
     }
 }
 
 impl Ends {
-    /// Returns whether it was open. A code that its core gave stands.
+    /// Returns whether it was open.
     pub(super) fn release(&mut self, name: &Name, entry: &mut Entry, why: Option<Why>) -> bool {
         let is_open = !entry.state.is_end();
         if is_open {
-            let why = entry.why.take().or(why);
             self.add(name, entry, State::Released, why);
         }
         is_open
@@ -158,7 +159,7 @@ pub(super) async fn expire(this: Ref<Clearing>, names: &[Name]) -> Result<()> {
     this.update(|it| {
         it.revise(names, |_, name, entry, ends| {
             let is_over = entry.terms.deadline <= passed && held.binary_search(&name.0).is_err();
-            is_over && ends.release(name, entry, Some(expired()))
+            is_over && ends.release(name, entry, entry.why.clone().or(Some(expired())))
         })
     });
     Ok(())

@@ -85,16 +85,16 @@ impl Clearing {
             if is_sent {
                 entry.decide(Some(expired()));
                 let may_pay = entry.state == State::Accepted && now() <= entry.terms.deadline;
+                sent.push((sent.len() as u8, (name.clone(), entry.terms, may_pay, entry.flight == 0)));
                 (entry.flight, entry.sendings) = (flight, entry.sendings + u32::from(may_pay));
                 transfers.push(entry.transfer(name, may_pay));
-                sent.push((sent.len() as u8, (name.clone(), entry.terms, may_pay)));
             }
             is_sent
         });
         if !sent.is_empty() {
             let (hub, until) = (self.bank.read(|it| it.hub.clone()), Moment::now() + SETTLING);
             self.flights.insert(&flight, &Flight { hub, until, open: pack(&sent) });
-            _ = this.hear(flight, Parts::of(switch.with_expiry(PATIENCE).transfer_all(transfers)));
+            _ = this.hear(flight, Parts::of(switch.with_expiry(PATIENCE).transfer_all(pack(&transfers))));
         }
     }
 
@@ -137,7 +137,13 @@ impl Clearing {
                 ["timed_out", "declined"].contains(&code) && entry.terms.deadline <= now() + FIRST_PAUSE
             };
             let why = refunds[place].1.clone();
-            let why = Some(if why.0 == VOIDED || is_late(&why.0) { expired() } else { why });
+            let why = match &why.0[..] {
+                VOIDED if entry.why.is_some() => entry.why.clone(),
+                VOIDED if now() <= entry.terms.deadline => Some(refunded_before()),
+                code if code == VOIDED || is_late(code) => Some(expired()),
+                REFUNDED_BEFORE => Some(why),
+                _ => entry.why.clone().or(Some(why)),
+            };
             let was_open = ends.release(name, entry, why);
             if let Some(why) = entry.why.clone().filter(|_| was_open) {
                 post.add(&entry.bank, (name.0.clone(), entry.terms, why));
@@ -157,8 +163,12 @@ impl Clearing {
     }
 }
 
-/// A transfer's payment, and whether it may pay that.
-pub(super) type Sent = (Name, Terms, bool);
+/// A transfer's payment, whether it may pay that, and whether it is the first for it.
+pub(super) type Sent = (Name, Terms, bool, bool);
+
+fn refunded_before() -> Why {
+    why(REFUNDED_BEFORE, "its ID has been refunded")
+}
 
 fn why_refunded(code: Option<String>, reason: Option<String>) -> Why {
     let code = code.as_deref().unwrap_or(REFUNDED_BEFORE);
@@ -168,7 +178,7 @@ fn why_refunded(code: Option<String>, reason: Option<String>) -> Why {
 /// For a transfer that its list has neither paid nor refunded.
 pub(super) async fn inquire(
     this: Ref<Clearing>,
-    sent @ (name, terms, may_pay): &Sent,
+    sent @ (name, terms, may_pay, is_first): &Sent,
     end: End,
 ) -> Result<()> {
     let mut answer = match end {
@@ -178,6 +188,11 @@ pub(super) async fn inquire(
         End::Paid | End::Alone => Err(End::alone()),
     };
     if answer.as_ref().is_err_and(|error| has_code(error, &[ALONE])) {
+        if (*is_first || this.update(|it| it.may_have_lost(terms.deadline)))
+            && end_if_refunded(this, sent).await?
+        {
+            return Ok(());
+        }
         let alone = this.read(|it| {
             let entry = it.open_entry(name).filter(|it| it.terms == *terms).ok_or("it has ended")?;
             it.switch().map(|hub| hub.with_expiry(PATIENCE).transfer(entry.transfer(name, *may_pay)))
@@ -195,10 +210,26 @@ pub(super) async fn inquire(
     }
 }
 
+/// For a transfer that did nothing. A refund of its ID may be that of an earlier payment, which was pruned or lost.
+async fn end_if_refunded(this: Ref<Clearing>, (name, _, _, is_first): &Sent) -> Result<bool> {
+    let state = id_state(this.read(|it| it.bank), &(name.2, name.0.clone())).await;
+    if state == Ok(IdState::Refunded) {
+        this.update(|it| it.refund(&[(name.clone(), refunded_before())]));
+    } else if state.is_err() && *is_first {
+        // Its next transfer is as good as a first.
+        this.update(|it| {
+            it.revise(std::slice::from_ref(name), |_, _, entry, _| std::mem::take(&mut entry.flight) > 0)
+        });
+        // An error takes back its own crank.
+        sleep(Duration::ZERO).await;
+    }
+    state.map(|it| it == IdState::Refunded)
+}
+
 /// For one whose ID the hub has called paid, perhaps on other terms, or has turned down for good.
 async fn ask_ledger(
     this: Ref<Clearing>,
-    &(ref name, terms, may_pay): &Sent,
+    &(ref name, terms, may_pay, _): &Sent,
     error: Option<Why>,
 ) -> Result<()> {
     let (bank, key) = (this.read(|it| it.bank), &(name.2, name.0.clone()));
@@ -227,9 +258,7 @@ async fn ask_ledger(
     this.update(|it| match (state, &error) {
         _ if it.open_entry(name).is_none_or(|it| it.terms != terms) => {}
         (IdState::Paid, _) => it.forget(name, &paid_otherwise(name)),
-        (IdState::Refunded, _) => {
-            it.refund(&[(name.clone(), why(REFUNDED_BEFORE, "its ID has been refunded"))])
-        }
+        (IdState::Refunded, _) => it.refund(&[(name.clone(), refunded_before())]),
         (IdState::Unused, Some(_)) if may_pay => it.dispatch(this, std::slice::from_ref(name), |_, _| true),
         (IdState::Unused | IdState::TooOld, Some((code, reason))) if is_sure || state == IdState::TooOld => {
             it.forget(name, &refusal(code, reason.clone().unwrap_or_default()))

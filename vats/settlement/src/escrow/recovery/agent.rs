@@ -3,6 +3,7 @@
 use vatkeep_sdk::{caller, prelude::*};
 
 use crate::{
+    Sketch,
     escrow::Escrow,
     party::{self, Deed, GRANT, Party, Role, Roll, Tie, Turn},
 };
@@ -30,6 +31,13 @@ impl EscrowAgent {
     pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref>> {
         let root = this.read(|agent| agent.escrow);
         party::revive(root, &deed, |escrow| escrow.give_again(root, &deed).map(Some)).await
+    }
+
+    /// For the kernel.
+    pub async fn revive_sketch(this: Ref<Self>, sketch: Sketch) -> Result<Option<Ref>> {
+        let (root, kind) = this.read(|agent| (agent.escrow, Escrow::kind_of(agent.escrow, &sketch)));
+        party::revive_sketch(root, &sketch, kind, |escrow, deed| escrow.give_sketched(root, deed, &sketch))
+            .await
     }
 
     /// For the kernel.

@@ -4,6 +4,7 @@ use vatkeep_sdk::{caller, granted, prelude::*};
 
 use super::Lack;
 use crate::{
+    Sketch,
     escrow::{EscrowAgent, EscrowAgentCalls},
     ledger::{Connection, IdState, Ledger, LedgerReader},
     party::{self, Deed, GRANT, Kind, Party, Role, Roll, Tie, Turn, pause},
@@ -32,12 +33,16 @@ impl LedgerAgent {
     /// For the kernel.
     pub async fn revive(this: Ref<Self>, deed: Deed) -> Result<Option<Ref>> {
         let ledger = this.read(|agent| agent.ledger);
-        party::revive(ledger, &deed, |state| match &deed.kind {
-            Kind::LedgerReader => Ok(Some(Ref::with_deed(LedgerReader { ledger }, &deed).cast())),
-            Kind::Mandate { name, generation } => state.give_mandate_again(ledger, &deed, name, *generation),
-            _ => bail!("that is no deed of a ledger's"),
-        })
-        .await
+        party::revive(ledger, &deed, |state| state.give_again(ledger, &deed)).await
+    }
+
+    /// For the kernel.
+    pub async fn revive_sketch(this: Ref<Self>, sketch: Sketch) -> Result<Option<Ref>> {
+        let (ledger, kind) = this.read(|&Self { ledger }| {
+            let reader = sketch.object(ledger).map(|_: LedgerReader| Kind::LedgerReader);
+            (ledger, reader.or_else(|| Ledger::sketched_mandate(ledger, &sketch)))
+        });
+        party::revive_sketch(ledger, &sketch, kind, |state, deed| state.give_again(ledger, deed)).await
     }
 
     /// For the kernel.
@@ -239,6 +244,14 @@ impl LedgerAgent {
 }
 
 impl Ledger {
+    fn give_again(&mut self, ledger: Ref<Self>, deed: &Deed) -> Result<Option<Ref>> {
+        match &deed.kind {
+            Kind::LedgerReader => Ok(Some(Ref::with_deed(LedgerReader { ledger }, deed).cast())),
+            Kind::Mandate { name, generation } => self.give_mandate_again(ledger, deed, name, *generation),
+            _ => bail!("that is no deed of a ledger's"),
+        }
+    }
+
     /// [`Vat::cancel`]. An errand of the ledger's own is begun again.
     pub(in crate::ledger) fn cancelled(this: Ref<Self>, mut call: Cancelled) -> Result<Reply> {
         match call.method {

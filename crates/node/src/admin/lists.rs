@@ -1,0 +1,86 @@
+//! Keeps a copy's lists of revocations and of operators abreast of the other copies'.
+//!
+//! Reading another copy's takes a new connection. So each copy's notice has a stamp that changes with its lists, and a sound
+//! copy is left alone while both stamps are as they were at the last exchange with it.
+
+use std::{
+    collections::HashMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    os::unix::fs::MetadataExt,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use tokio::{task::JoinSet, time::sleep};
+
+use crate::shared::{Shared, lock};
+
+/// A change is stamped at one look, and fetched at the other copy's next.
+const LOOK_EVERY: Duration = Duration::from_millis(2500);
+
+#[derive(Default)]
+pub(crate) struct Stamps {
+    own: Mutex<Option<i64>>,
+    theirs: Mutex<HashMap<u64, Option<i64>>>,
+}
+
+impl Stamps {
+    pub fn own(&self) -> Option<i64> {
+        *lock(&self.own)
+    }
+
+    pub fn hear(&self, copy: u64, stamp: Option<i64>) {
+        lock(&self.theirs).insert(copy, stamp);
+    }
+}
+
+impl Shared {
+    /// Gives the stamp, and the copies whose notices can be relied on. This blocks.
+    fn stamp_lists(&self) -> (i64, Vec<u64>) {
+        let mut hasher = DefaultHasher::new();
+        for name in [crate::revocations::FILE, super::passes::FILE] {
+            let file = self.dir.path().join(name).metadata().ok();
+            file.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())).hash(&mut hasher);
+        }
+        // They are in force even if they could not be saved.
+        serde_json::json!(self.operators()).to_string().hash(&mut hasher);
+        let stamp = hasher.finish().cast_signed();
+        if lock(&self.office.stamps.own).replace(stamp) != Some(stamp) {
+            self.announce_roster();
+        }
+        let copies = lock(&self.figures).copies.upgrade();
+        let all = copies.into_iter().flat_map(|copies| copies.status().copies);
+        (stamp, all.filter(|copy| copy.sound).map(|copy| copy.number).collect())
+    }
+
+    /// Returns whether nothing is left to do.
+    async fn exchange_lists(self: Arc<Self>, copy: u64) -> bool {
+        let merge = async { self.config.admin_listen.is_none() || self.merge_both_ways(copy).await };
+        let (fetched, has_merged) = tokio::join!(self.clone().fetch_revocations(copy), merge);
+        fetched.is_some() && has_merged
+    }
+
+    pub(super) async fn keep_lists_abreast(self: Arc<Self>) {
+        let (mut is_named, mut exchanged) = (false, HashMap::new());
+        loop {
+            let (pause, others, shared) = (sleep(LOOK_EVERY), self.other_copies(), self.clone());
+            if !others.is_empty() {
+                is_named = is_named || self.name_revocations().await.is_ok();
+                let Ok((own, sound)) = self.side.spawn_blocking(move || shared.stamp_lists()).await else {
+                    return;
+                };
+                let mut exchanges = JoinSet::new();
+                for copy in others {
+                    let theirs = lock(&self.office.stamps.theirs).get(&copy).copied().flatten();
+                    let stamps = theirs.filter(|_| sound.contains(&copy)).map(|theirs| (own, theirs));
+                    if stamps.is_none() || exchanged.get(&copy) != Some(&stamps) {
+                        let exchange = self.clone().exchange_lists(copy);
+                        exchanges.spawn(async move { (copy, exchange.await.then_some(stamps).flatten()) });
+                    }
+                }
+                exchanged.extend(exchanges.join_all().await);
+            }
+            pause.await;
+        }
+    }
+}
