@@ -1,9 +1,14 @@
 mod accounts;
 mod aliases;
 mod answers;
+mod bank_rules;
+mod bank_sizes;
 mod bounds;
+mod core_rules;
 mod cores;
 mod history;
+mod hub_rules;
+mod hub_sizes;
 mod hubs;
 mod left_by_0_6;
 mod left_by_0_7;

@@ -1,0 +1,1 @@
+//! A bank's answers about a payment agree.

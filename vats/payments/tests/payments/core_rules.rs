@@ -1,0 +1,1 @@
+//! A payment between cores has one identity.

@@ -1,0 +1,1 @@
+//! A hub's authority follows addresses, never names.

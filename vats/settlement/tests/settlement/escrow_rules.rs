@@ -1,0 +1,1 @@
+//! An escrow keeps its own rules, whatever a caller sends.

@@ -1,0 +1,1 @@
+//! A ledger keeps its own rules, whatever an escrow sends.

@@ -1,0 +1,1 @@
+//! No size or history traps a ledger.
