@@ -104,6 +104,16 @@ pub trait Host {
         0
     }
 
+    /// Nor this: the fuel that the crank has before it earns any. A trial that is given less goes by this too.
+    fn full_fuel(&self) -> u64 {
+        u64::MAX
+    }
+
+    /// How near the crank has come to the nearest of its limits. A kernel knows only of bytes, and a sandbox adds fuel and memory.
+    fn percent_spent(&mut self) -> u32 {
+        0
+    }
+
     /// Fixed for the whole crank.
     fn now(&mut self) -> Time;
     /// Fixed for the whole crank.

@@ -112,6 +112,11 @@ impl Host for WasmHost {
     }
 
     #[inline]
+    fn percent_spent(&mut self) -> u32 {
+        imports::percent_spent()
+    }
+
+    #[inline]
     fn random(&mut self) -> u64 {
         imports::random()
     }

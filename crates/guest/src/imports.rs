@@ -46,6 +46,7 @@ unsafe extern "C" {
     pub safe fn moment() -> u64;
     pub safe fn replayed(value: &RawValue<'_>);
     pub safe fn uncounted_ms(since: u64) -> u64;
+    pub safe fn percent_spent() -> u32;
     pub safe fn random() -> u64;
     pub safe fn incarnation() -> u64;
     pub safe fn has_open_calls() -> u32;

@@ -403,6 +403,9 @@ pub struct RowCounts {
 pub struct Counters {
     pub cranks: u64,
     pub cranks_rolled_back: u64,
+    /// Those of them that trapped or passed a limit. Only the test kit asks.
+    #[serde(skip)]
+    pub cranks_trapped: u64,
     /// Cranks that the machine could not run, and that were put off.
     #[serde(default)]
     pub host_failures: u64,

@@ -110,7 +110,7 @@ impl Instances {
 
 /// A host that refuses everything.
 pub(crate) fn no_host() -> impl Host {
-    Asker::new(Exchange::new(State::Abandoned), Time(0), Moment(0), 0)
+    Asker::new(Exchange::new(State::Abandoned), Known::default())
 }
 
 /// The kernel's side. Dropping it abandons the crank.
@@ -128,7 +128,7 @@ impl Aside {
         let exchange = Exchange::new(State::Running);
         let mut laid_out = vec![0; delivery.size_bytes()];
         delivery.write(&mut laid_out);
-        let mut asker = Asker::new(exchange.clone(), host.now(), host.moment(), host.fuel_per_lent_byte());
+        let mut asker = Asker::new(exchange.clone(), Known::of(host));
         thread::Builder::new().name("crank".into()).stack_size(MAX_STACK_BYTES + (1 << 20)).spawn(
             move || {
                 let mut instance = place.take(&compiled).map_or_else(|| Instance::new(&compiled), Ok);
@@ -252,12 +252,33 @@ impl Walk {
     }
 }
 
-/// The host, as the crank's thread sees it.
-struct Asker {
-    exchange: Arc<Exchange>,
+/// What the crank's thread need not ask.
+#[derive(Default)]
+struct Known {
     now: Time,
     moment: Moment,
     fuel_per_lent_byte: u64,
+    full_fuel: u64,
+    /// As of the latest question, so it lags by what was read ahead.
+    percent_spent: u32,
+}
+
+impl Known {
+    fn of(host: &mut dyn Host) -> Self {
+        Self {
+            now: host.now(),
+            moment: host.moment(),
+            fuel_per_lent_byte: host.fuel_per_lent_byte(),
+            full_fuel: host.full_fuel(),
+            percent_spent: host.percent_spent(),
+        }
+    }
+}
+
+/// The host, as the crank's thread sees it.
+struct Asker {
+    exchange: Arc<Exchange>,
+    known: Known,
     lent: Lent,
     walk: Option<Walk>,
     /// For entries that were read ahead and then taken. It is paid with the next question.
@@ -265,8 +286,8 @@ struct Asker {
 }
 
 impl Asker {
-    fn new(exchange: Arc<Exchange>, now: Time, moment: Moment, fuel_per_lent_byte: u64) -> Self {
-        Self { exchange, now, moment, fuel_per_lent_byte, lent: Lent::default(), walk: None, owed_bytes: 0 }
+    fn new(exchange: Arc<Exchange>, known: Known) -> Self {
+        Self { exchange, known, lent: Lent::default(), walk: None, owed_bytes: 0 }
     }
 
     fn ask<T: Send>(
@@ -274,6 +295,7 @@ impl Asker {
         mut ask: impl FnMut(&mut dyn Host) -> Result<T, Fault> + Send,
     ) -> Result<T, Fault> {
         let (mut answer, mut owed_bytes) = (None, mem::take(&mut self.owed_bytes));
+        let percent_spent = &mut self.known.percent_spent;
         let mut question = |host: &mut dyn Host| {
             let paid = host.charged_bytes().map_or(0, |bytes| {
                 *bytes += mem::take(&mut owed_bytes);
@@ -284,6 +306,7 @@ impl Asker {
             if let Some(bytes) = host.charged_bytes().filter(|_| answer.is_none()) {
                 *bytes = paid;
             }
+            *percent_spent = host.percent_spent();
             answer.is_some()
         };
         let state = self.exchange.lock();
@@ -315,7 +338,15 @@ macro_rules! ask {
 
 impl Host for Asker {
     fn fuel_per_lent_byte(&self) -> u64 {
-        self.fuel_per_lent_byte
+        self.known.fuel_per_lent_byte
+    }
+
+    fn full_fuel(&self) -> u64 {
+        self.known.full_fuel
+    }
+
+    fn percent_spent(&mut self) -> u32 {
+        self.known.percent_spent
     }
 
     ask! {
@@ -345,11 +376,11 @@ impl Host for Asker {
     }
 
     fn now(&mut self) -> Time {
-        self.now
+        self.known.now
     }
 
     fn moment(&mut self) -> Moment {
-        self.moment
+        self.known.moment
     }
 
     fn random(&mut self) -> u64 {

@@ -13,7 +13,7 @@ use vatkeep_guest::layout::{CODES, Given, LEVELS, NONE, UNTILS, failure, place, 
 use wasmtime::{Caller, Engine, Linker, Result};
 
 use crate::check::IMPORT_MODULE;
-use crate::instance::{Crank, Spare, State, Stop, earn, parts};
+use crate::instance::{Crank, Spare, State, Stop, earn, parts, percent_spent};
 use crate::memory::mark;
 
 /// What a call to the host costs, besides one unit for each byte that crosses.
@@ -285,6 +285,12 @@ fn unseal(vat: &mut Vat<'_>, kept: u32) -> Result<u32> {
     charge(&mut state.crank().0.host_fuel, fuel as u64).map(|()| is_unchanged.into())
 }
 
+fn ask_percent_spent(vat: &mut Vat<'_>) -> Result<u32> {
+    // It earns nothing, or asking would put the answer off.
+    charge(&mut vat.data_mut().crank().0.host_fuel, 0)?;
+    Ok(percent_spent(vat))
+}
+
 pub fn linker(engine: &Engine) -> Result<Linker<State>> {
     let mut linker = Linker::new(engine);
     macro_rules! import {
@@ -307,6 +313,7 @@ pub fn linker(engine: &Engine) -> Result<Linker<State>> {
             Ok(())
         });
         uncounted_ms(since: u64) => act(|_, host| Ok(host.uncounted_ms(Moment(since))));
+        percent_spent() => ask_percent_spent();
         random() => act(|_, host| Ok(host.random()));
         incarnation() => act(|_, host| Ok(host.incarnation()));
         has_open_calls() => act(|_, host| host.has_open_calls().map(u32::from));

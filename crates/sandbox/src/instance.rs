@@ -58,6 +58,8 @@ pub struct Crank<'a> {
     pub delivery: Option<&'a Delivery<'a>>,
     /// What is left for calls to the host. They are counted apart from the code's own fuel.
     pub host_fuel: u64,
+    /// What it and the code each began with.
+    given_fuel: u64,
     /// What has crossed to and from the host, how much of that has earned fuel, and the fuel.
     pub crossed_bytes: u64,
     paid_bytes: u64,
@@ -141,6 +143,26 @@ pub fn earn(store: &mut impl AsContextMut<Data = State>, bytes: u64) -> wasmtime
     let fuel = store.data().fuel.expect("the instance is complete");
     let left = fuel.get(&mut store).unwrap_i64();
     fuel.set(&mut store, (left + more as i64).into())
+}
+
+/// How near the crank has come to the nearest of its limits.
+pub fn percent_spent(store: &mut impl AsContextMut<Data = State>) -> u32 {
+    let mut store = store.as_context_mut();
+    let left = store.data().fuel.expect("the instance is complete").get(&mut store).unwrap_i64();
+    let (memory, _, state) = parts(&mut store);
+    let (crank, _) = state.crank();
+    let (full, given, earned) = (crank.host.full_fuel(), crank.given_fuel, crank.earned_fuel);
+    let by_host = given + earned / HOST_SHARE - crank.host_fuel;
+    let used = (given + earned).saturating_sub_signed(left).saturating_add(by_host);
+    let shares = [
+        // A loop may burn fuel faster than it earns it, or come to earn no more.
+        (used.saturating_sub(earned), full),
+        (by_host.saturating_sub(earned / HOST_SHARE), full),
+        (used, full.saturating_add(MAX_FUEL_FOR_MANY)),
+        (memory.len() as u64, MAX_MEMORY_BYTES as u64),
+    ];
+    let percents = shares.map(|(part, whole)| (part.saturating_mul(100) / whole.max(1)).min(100) as u32);
+    percents.into_iter().fold(crank.host.percent_spent(), u32::max)
 }
 
 impl State {
@@ -275,6 +297,7 @@ impl Instance {
             host,
             delivery,
             host_fuel: fuel,
+            given_fuel: fuel,
             crossed_bytes: 0,
             paid_bytes: LOT_BYTES,
             earned_fuel: 0,

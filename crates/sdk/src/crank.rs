@@ -14,6 +14,7 @@ use vatkeep_guest::{AnyHost, seal};
 use crate::{
     cbor::{AnySlot, merge::Moves},
     history::{self, History},
+    map::SharedRows,
     vat::Class,
 };
 
@@ -28,6 +29,7 @@ pub(crate) struct Crank {
     pub history: RefCell<History>,
     /// Unlike the history, it outlasts a tail call.
     pub moves: RefCell<Moves>,
+    pub shared_rows: RefCell<SharedRows>,
 }
 
 impl Crank {
@@ -54,6 +56,7 @@ thread_local! {
             recording: Cell::new(false),
             history: RefCell::new(History::EMPTY),
             moves: RefCell::new(Moves::NONE),
+            shared_rows: RefCell::new(SharedRows::NONE),
         }
     };
     /// A message's arguments are being read.
@@ -73,7 +76,8 @@ pub(crate) fn enter<R>(
             // The sandbox is about to do this.
             if cfg!(not(target_arch = "wasm32")) {
                 seal::end();
-                with(|Crank { host, classes, old_code, recording, history, moves }| {
+                with(|Crank { host, classes, old_code, recording, history, moves, shared_rows }| {
+                    shared_rows.replace(SharedRows::NONE);
                     _ = (host.take(), classes.take(), old_code.take(), recording.take());
                     _ = (history.replace(History::EMPTY), moves.replace(Moves::NONE));
                 });

@@ -26,6 +26,7 @@ use crate::{
     cbor::{self, AnySlot, Form, Slot},
     crank,
     hashing::Tables,
+    slices,
     trail::Trail,
 };
 
@@ -39,6 +40,8 @@ const NOTHING: Value<'_> = Value { body: &[], refs: &[] };
 
 /// Each resume replays all that came before it, so an unbounded history would cost quadratic time.
 const MAX_AWAITS: u32 = 256;
+/// In a test with small limits.
+const FEW_AWAITS: u32 = 32;
 
 /// Which call a history belongs to.
 #[derive(Clone, Copy)]
@@ -195,7 +198,8 @@ impl History {
 
     pub fn count_await(&mut self) {
         self.awaits += 1;
-        assert!(self.awaits <= MAX_AWAITS, "more than {MAX_AWAITS} awaits in one call; loop with `tail!`");
+        let most = if slices::has_small_limits() { FEW_AWAITS } else { MAX_AWAITS };
+        assert!(self.awaits <= most, "more than {most} awaits in one call; loop with `tail!`");
     }
 
     /// Whether the next step, which must be of this kind, comes from the history.

@@ -58,6 +58,7 @@ mod reference;
 mod returns;
 mod routine;
 mod schema;
+mod slices;
 mod step;
 mod stored;
 mod tail;
@@ -82,6 +83,7 @@ pub use returns::Eventual;
 pub use serde;
 /// Bytes, which JSON shows as `{"$bytes": "base64"}`. A `Vec<u8>` would be a list of numbers.
 pub use serde_bytes::ByteBuf as Bytes;
+pub use slices::{Slice, Sliced, is_spent, page_of};
 pub use stored::{Object, Stored};
 pub use vat::{Cancelled, Reply, Restart, SendFailure, TakeOver, Vat};
 pub use vatkeep_abi::{self as abi, Code, Effect};
@@ -94,9 +96,10 @@ pub mod prelude {
 
     pub use crate::{
         Alarm, Answers, Any, Args, Batch, Bytes, Cancelled, Code, Effect, Error, Map, Moment, Promise, Ref,
-        Replies, Reply, Resolver, Restart, Result, SendFailure, TakeOver, Target, Time, Vat, bail, debug,
-        ensure, error, export, first, incarnation, info, join, join_all, methods, now, object, random,
-        record, section, sleep, sleep_until, tail, tails, timeout, timeout_at, try_join_all, vat, warn,
+        Replies, Reply, Resolver, Restart, Result, SendFailure, Sliced, TakeOver, Target, Time, Vat, bail,
+        debug, ensure, error, export, first, incarnation, info, is_spent, join, join_all, methods, now,
+        object, page_of, random, record, section, sleep, sleep_until, tail, tails, timeout, timeout_at,
+        try_join_all, vat, warn,
     };
 }
 
@@ -115,6 +118,7 @@ pub mod __private {
         packed::{Packed, read_packed},
         returns::{Kind, OtherKind, Returns},
         schema::{DescribeHeld, Described, Fill, Filled, Held, MapField, Part, Shape, Type, Usage, by_name},
+        slices::HAS_SMALL_LIMITS,
         stored::{Section, distinct_maps, migrate, unknown_version},
         tail::{Last, tail},
         vat::{Call, Class, Flow, Methods, distinct, drive, reply, run},

@@ -4,12 +4,14 @@
 //! a plain method or a step, so nothing here needs the history.
 
 mod many;
+mod shared;
 
 use std::{borrow::Borrow, marker::PhantomData};
 
 use vatkeep_abi::{Handle, Key, MapId, Value, ValueBuf};
 use vatkeep_guest::Landing;
 
+pub(crate) use self::shared::SharedRows;
 use crate::{
     KeyBuf, KeyPart, KeyReader, MapKey, Stored,
     buffer::{Draft, Room},
@@ -220,6 +222,7 @@ fn set(map: MapId, key: Key<'_>, value: &impl Stored) {
     stored::store(value, seen_by_old_code(map, key).as_ref().map(ValueBuf::as_value), |record| {
         crank::host(|host| host.map_set(map, key, Some(record)));
     });
+    shared::forget(map, key);
 }
 
 #[inline(never)]
@@ -228,6 +231,7 @@ fn unset(map: MapId, key: Key<'_>, note_removal: fn(Value<'_>)) {
         note_removal(record.as_value());
     }
     crank::host(|host| host.map_set(map, key, None));
+    shared::forget(map, key);
 }
 
 /// Moves `from` to the next entry, and copies its record.

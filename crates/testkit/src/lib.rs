@@ -64,6 +64,22 @@ impl World {
         Self { network: RefCell::new(Network::new(limits)), urls: RefCell::default() }
     }
 
+    /// A crank may read, write, send and compute a hundredth of the usual, so that small jobs find the faults of large ones. In a
+    /// native vat a call may also await only 32 times, and [`vatkeep_sdk::page_of`] gives a hundredth. Any trap fails the test.
+    pub fn with_small_limits() -> Self {
+        let usual = Limits::default();
+        let (crank_bytes, crank_fuel) = (usual.crank_bytes / 100, usual.crank_fuel / 100);
+        let world = Self::with_limits(Limits { crank_bytes, crank_fuel, ..usual });
+        world.network().programs.has_small_limits = true;
+        world.forbid_traps(true);
+        world
+    }
+
+    /// Whether a crank that traps, or passes a limit, fails the test.
+    pub fn forbid_traps(&self, are_forbidden: bool) {
+        self.network().forbid_traps(are_forbidden);
+    }
+
     /// Lets kernels run built modules too, on what `make` returns: usually a `vatkeep_sandbox::Sandbox`.
     #[must_use]
     pub fn with_vm(self, make: impl Fn() -> Box<dyn Vm> + 'static) -> Self {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use vatkeep_abi::Time;
+use vatkeep_abi::{Level, Time};
 use vatkeep_kernel::{
     Boot, Limits, LinkError, MachineTime, Now, Output, Recovery, Reply, Request, RequestId, Start, Want,
     admin::UrlId,
@@ -39,6 +39,8 @@ struct Member {
     moves: u8,
     /// It has had input since its last turn, or had more to do then.
     due: bool,
+    /// How many traps it had when it last logged an error.
+    traps: u64,
     /// What outlasts its disk, as `urls.revoked` does: the deeds of pinned URLs, their doubts, and the URLs that were revoked.
     deeds: Vec<Vec<u8>>,
     doubts: Vec<u64>,
@@ -62,6 +64,7 @@ pub(crate) struct Network {
     pub replies: BTreeMap<RequestId, Reply>,
     pub logs: Vec<String>,
     pub programs: Programs,
+    forbids_traps: bool,
 }
 
 fn pair(a: Kernel, b: Kernel) -> (Kernel, Kernel) {
@@ -77,6 +80,17 @@ impl Network {
         // A test's references last as long as the test, like those of a client that pins every URL.
         let lease_ms = 100 * 365 * 24 * 3_600_000;
         Self { limits: Limits { lease_ms, ..limits }, ..Self::default() }
+    }
+
+    pub fn forbid_traps(&mut self, are_forbidden: bool) {
+        self.forbids_traps = are_forbidden;
+    }
+
+    /// The kernel logs an error for each trap.
+    fn check_traps(&mut self, kernel: Kernel, errors: &[String]) {
+        let traps = self.running(kernel).status().counters.cranks_trapped;
+        let before = std::mem::replace(&mut self.members[kernel.0].traps, traps);
+        assert!(!self.forbids_traps || traps == before, "a crank trapped at {kernel:?}: {errors:?}");
     }
 
     pub fn now(&self) -> Now {
@@ -137,6 +151,7 @@ impl Network {
         let added = Kernel(self.members.len());
         self.members.push(Member {
             kernel: None,
+            traps: 0,
             disk: Rc::default(),
             incarnation: Incarnation(0),
             clock_skew_ms: 0,
@@ -184,6 +199,7 @@ impl Network {
         running.recall_doubts_of_sketches(&self.members[kernel.0].doubts);
         self.members[kernel.0].incarnation = running.status().incarnation;
         self.members[kernel.0].kernel = Some(running);
+        self.members[kernel.0].traps = 0;
         self.name_members(kernel);
         self.offer_deeds(kernel, true);
         self.commit(kernel);
@@ -319,6 +335,7 @@ impl Network {
         if sealed.record.is_some_and(|record| self.members[kernel.0].disk.borrow_mut().append(record)) {
             self.input(kernel).checkpointed();
         }
+        let mut errors = Vec::new();
         for output in sealed.outputs {
             match output {
                 Output::Reply(id, reply) => {
@@ -330,12 +347,16 @@ impl Network {
                     self.deliver(kernel, member(peer), |to| to.acknowledge(kernel.id(), ack))
                 }
                 Output::Close(peer, error) => self.refuse(kernel, member(peer), &error),
-                Output::Log { vat, text, .. } => {
+                Output::Log { vat, level, text } => {
+                    errors.extend((level == Level::Error).then(|| format!("{vat}: {text}")));
                     println!("{vat}: {text}");
                     self.logs.push(format!("{vat}: {text}"));
                 }
                 Output::Alarm(text) => println!("alarm at {kernel:?}: {text}"),
             }
+        }
+        if !errors.is_empty() {
+            self.check_traps(kernel, &errors);
         }
         for (peer, batch) in batches {
             self.deliver(kernel, peer, |to| to.receive(kernel.id(), batch));

@@ -11,7 +11,7 @@ use std::{
 };
 
 use vatkeep_abi::{CodeId, Delivery, End, Host, Vm};
-use vatkeep_sdk::__private::Tracking;
+use vatkeep_sdk::__private::{HAS_SMALL_LIMITS, Tracking};
 
 /// With it, as in a module, a closure that changes its method's part of the heap traps.
 #[global_allocator]
@@ -56,6 +56,7 @@ pub struct Programs {
     natives: Rc<RefCell<Vec<(TypeId, Native)>>>,
     make_vm: Option<MakeVm>,
     pub(crate) fuel: Rc<Cell<u64>>,
+    pub(crate) has_small_limits: bool,
 }
 
 impl Programs {
@@ -70,6 +71,7 @@ impl Programs {
             loaded: BTreeMap::new(),
             modules,
             fuel: self.fuel.clone(),
+            has_small_limits: self.has_small_limits,
         })
     }
 }
@@ -79,6 +81,7 @@ struct NativeVm {
     loaded: BTreeMap<CodeId, Native>,
     modules: Option<Box<dyn Vm>>,
     fuel: Rc<Cell<u64>>,
+    has_small_limits: bool,
 }
 
 impl Vm for NativeVm {
@@ -95,7 +98,10 @@ impl Vm for NativeVm {
 
     fn run(&mut self, code: CodeId, fuel: u64, delivery: Delivery<'_>, host: &mut dyn Host) -> (End, u64) {
         match self.loaded.get(&code) {
-            Some(native) => (trapping(|| native(delivery, host)), FUEL),
+            Some(native) => {
+                HAS_SMALL_LIMITS.set(self.has_small_limits);
+                (trapping(|| native(delivery, host)), FUEL)
+            }
             None => {
                 let (end, used) =
                     self.modules.as_mut().expect("the module was loaded").run(code, fuel, delivery, host);

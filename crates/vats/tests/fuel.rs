@@ -83,3 +83,17 @@ fn a_vat_with_a_large_schema_can_be_upgraded() {
     let with_an_empty_section = [MANY_PLACES, &[0, 1, 0]].concat();
     world.upgrade(kernel, "books", &with_an_empty_section[..], ()).unwrap();
 }
+
+#[test]
+fn an_endless_loop_that_is_sliced_ends_in_time_whatever_it_uses_up() {
+    let world = world();
+    let [kernel] = world.kernels();
+    let probe = world.deploy::<Any>(kernel, "probe", PROBE, ());
+    for texts in [vec!["x".repeat(100_000)], vec!["a".to_owned(); 30_000], Vec::new()] {
+        probe.call::<()>("put_texts", (texts,)).wait().unwrap();
+        for work in [(0, 0, 0), (1, 0, 0), (0, 100_000, 0), (1, 500_000, 0), (1, 0, 1 << 20)] {
+            let times = probe.call::<u64>("work_until_spent", work).wait();
+            assert!(times.as_ref().is_ok_and(|&times| times > 2), "{work:?}: {times:?}");
+        }
+    }
+}

@@ -7,7 +7,7 @@ use vatkeep_abi::{
     packed::{self, Item},
 };
 
-use super::{Map, set, unset};
+use super::{Map, set, shared, unset};
 use crate::{KeyBuf, MapKey, Stored, crank, key::with_key, stored};
 
 impl<K: MapKey, V: Stored> Map<K, V> {
@@ -67,6 +67,7 @@ impl<K: MapKey, V: Stored> Map<K, V> {
             return self.remove_each(from..to, most);
         }
         let (map, most) = (self.id(), most.try_into().unwrap_or(u32::MAX));
+        shared::forget_all(map);
         with_key(from, |from| {
             with_key(to, |to| crank::host(|host| host.map_remove_range(map, from, to, most)))
         }) as usize

@@ -21,6 +21,7 @@ mod renames;
 mod replay;
 mod schemas;
 mod sections;
+mod slices;
 mod upgrades;
 mod values;
 mod variants;

@@ -155,6 +155,17 @@ impl Probe {
         (0..times).for_each(|_| self.texts.insert(&0, &texts));
     }
 
+    /// Reads the texts and spins, again and again until the crank is spent. Returns how often.
+    pub fn work_until_spent(&self, reads: u32, spins: u32, kept_bytes: usize) -> usize {
+        let mut kept = Vec::new();
+        for _ in std::iter::repeat(()).sliced() {
+            (0..reads).for_each(|_| _ = self.texts.get(&0));
+            (0..spins).for_each(|spin| _ = std::hint::black_box(spin));
+            kept.push(std::hint::black_box(Vec::<u8>::with_capacity(kept_bytes)));
+        }
+        kept.len()
+    }
+
     /// Adds a text to those of `put_texts`, and returns how many there are.
     pub fn add_text(&mut self, text: String) -> Option<usize> {
         self.texts.update(&0, |texts| {

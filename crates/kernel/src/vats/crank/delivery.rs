@@ -19,7 +19,7 @@ pub(super) struct Buffers {
     handles: Vec<Handle>,
 }
 
-fn fuel_for(limits: &Limits, delivered_bytes: u64) -> u64 {
+pub(super) fn fuel_for(limits: &Limits, delivered_bytes: u64) -> u64 {
     limits.crank_fuel.saturating_add(delivered_bytes.saturating_mul(limits.fuel_per_byte))
 }
 

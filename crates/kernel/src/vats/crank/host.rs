@@ -11,6 +11,7 @@ use vatkeep_abi::{
 };
 
 use super::{
+    delivery::fuel_for,
     draft::{Act, Change, Draft, too_many_bytes},
     ground::Ground,
 };
@@ -240,6 +241,14 @@ impl<G: Ground> Host for Crank<'_, G> {
 
     fn fuel_per_lent_byte(&self) -> u64 {
         self.draft.fuel_per_lent_byte
+    }
+
+    fn full_fuel(&self) -> u64 {
+        fuel_for(self.ground.limits(), self.draft.delivered_bytes)
+    }
+
+    fn percent_spent(&mut self) -> u32 {
+        (self.draft.bytes.saturating_mul(100) / self.ground.limits().crank_bytes).min(100) as u32
     }
 
     fn now(&mut self) -> Time {

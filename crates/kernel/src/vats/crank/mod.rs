@@ -535,6 +535,7 @@ impl VatStep<'_> {
         };
         let message = clipped(&message).to_owned();
         if matches!(code, Code::Trapped | Code::OutOfFuel | Code::OutOfMemory) {
+            self.counters.cranks_trapped += 1;
             self.log_line(vat, Level::Error, &message);
         }
         Rejection { code, effect: Effect::DidNotRun, message, data }
