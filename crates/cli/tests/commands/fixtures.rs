@@ -34,8 +34,11 @@ fn archives() -> Vec<(usize, PathBuf)> {
     [1, 3].into_iter().flat_map(with).collect()
 }
 
+/// The release between 0.7.0 and 0.8.0, which has no number of its own.
+const BETWEEN: &str = "0.7.0+3ff6ef27";
+
 fn is_before(archive: &Path, version: &str) -> bool {
-    archive.file_name().unwrap().to_str().unwrap() < version
+    archive.file_name().unwrap().to_str().unwrap().split('-').next().unwrap() < version
 }
 
 fn stored_url(network: &Network, file: &str, name: &str) -> Ref {
@@ -263,7 +266,7 @@ async fn a_stored_network_opens_and_finishes_the_settlement_that_it_had_begun() 
 
 #[tokio::test]
 async fn what_a_stored_vat_was_given_is_not_guessed_at() {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0-copies-1.tar.gz");
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0-copies-1.tar.xz");
     // A network file puts clients on the port after the peers', but a local network skips a port that is in use.
     let mut passed_over = Vec::new();
     let (world, _scratch) = loop {
@@ -384,7 +387,7 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
 /// Release 0.5.0 made these calls, in this order, at one kernel with the probe vat.
 #[tokio::test]
 async fn stored_keys_keep_their_outcomes_however_they_were_spelt() {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/keys-0.5.0.tar.gz");
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/keys-0.5.0.tar.xz");
     let (network, scratch) = unpack_network(&archive, Options { kernels: 1, ..World::options() });
     put_in_place(&network, 0);
     network.start_all().await.unwrap();
@@ -422,7 +425,7 @@ async fn a_revocation_lasts_while_a_stored_call_is_open() {
 
 #[tokio::test]
 async fn a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to_it() {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0-copies-1.tar.gz");
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.4.0-copies-1.tar.xz");
     let (world, _scratch) = unpack(&archive, 1);
     world.network.start_all().await.unwrap();
     let (at, slot) = (world.at(1), world.network.ready(1).await.unwrap());
@@ -459,7 +462,7 @@ async fn a_stored_vat_is_an_alarm_after_each_move_until_its_operator_has_seen_to
 
 #[tokio::test]
 async fn every_call_is_recorded_at_a_root_that_an_earlier_release_installed() {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/keys-0.5.0.tar.gz");
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/keys-0.5.0.tar.xz");
     let (network, scratch) = unpack_network(&archive, Options { kernels: 1, ..World::options() });
     put_in_place(&network, 0);
     network.start_all().await.unwrap();
@@ -478,7 +481,7 @@ fn format_of(network: &Network, slot: vatkeep_local::Slot) -> u8 {
 
 #[tokio::test]
 async fn a_store_is_closed_to_earlier_programs_once_every_copy_has_been_seen_on_this_one() {
-    let has_format_3 = |archive: &Path| !is_before(archive, "0.6") && is_before(archive, "0.8");
+    let has_format_3 = |archive: &Path| !is_before(archive, "0.6") && is_before(archive, BETWEEN);
     for (copies, archive) in archives().into_iter().filter(|(_, archive)| has_format_3(archive)) {
         let (network, _scratch) = unpack_network(&archive, Options { copies, ..World::options() });
         put_in_place(&network, 1);
