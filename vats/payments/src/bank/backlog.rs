@@ -28,12 +28,13 @@ impl Bank {
             Backlog::Nothing => return true,
             _ if !self.review.has_ended() => return true,
             Backlog::Queue(after) => {
-                let queue = Vec::from_iter(self.queue.iter_after(after.as_ref()).take(SLICE_ROWS));
+                let queue = Vec::from_iter(self.queue.iter_after(after.as_ref()).take(page_of(SLICE_ROWS)));
                 queue.iter().for_each(|(turn, id)| self.record(&log::of_order(&(turn.0, id.clone()))));
                 queue.last().map_or(Backlog::Orders(None), |(turn, _)| Backlog::Queue(Some(*turn)))
             }
             Backlog::Orders(after) => {
-                let mut orders = Vec::from_iter(self.orders.iter_after(after.as_ref()).take(SLICE_ROWS));
+                let mut orders =
+                    Vec::from_iter(self.orders.iter_after(after.as_ref()).take(page_of(SLICE_ROWS)));
                 for (key, kept) in &orders {
                     let is_in_no_book = match kept.payment.outcome {
                         Outcome::Requested | Outcome::Refused => true,
@@ -50,7 +51,8 @@ impl Bank {
                 orders.pop().map_or(Backlog::Requests(None), |(key, _)| Backlog::Orders(Some(key)))
             }
             Backlog::Requests(after) => {
-                let mut requests = Vec::from_iter(self.sent.iter_after(after.as_ref()).take(SLICE_ROWS));
+                let mut requests =
+                    Vec::from_iter(self.sent.iter_after(after.as_ref()).take(page_of(SLICE_ROWS)));
                 for (id, _) in requests.iter().filter(|(_, it)| it.state != RequestState::Paid) {
                     self.record(&log::of_request(id));
                 }

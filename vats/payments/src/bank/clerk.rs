@@ -1,10 +1,14 @@
-//! What a [trip](super::trips) leaves to calls of their own, and the answers to a list of orders that have their own rows.
+//! What a [trip](super::trips) leaves to calls of their own, the answers to a list of orders that have their own rows, and loops that wait.
 
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Bank, Kept, Order, Payment, THE_HUB,
+    Bank, Kept, Order, OrderKey, Payment, THE_BANK, THE_HUB,
     intake::{self, Arrival},
+    log,
+    orders::Attempt,
+    sendings::is_too_much,
+    state,
     trips::Trip,
 };
 use crate::{
@@ -61,6 +65,26 @@ impl Clerk {
         intake::see_through(bank, order, until, take).await
     }
 
+    pub async fn retry(this: Ref<Self>, attempt: Attempt, retries: u32) -> Result<Payment> {
+        match attempt.make(this.read(|it| it.bank), retries).await {
+            Some(answer) => answer,
+            None => tail!(Self::retry(this, attempt, retries + 1)),
+        }
+    }
+
+    pub async fn await_order(this: Ref<Self>, key: OrderKey, may_wait: bool, until: Moment) {
+        if state::await_order(this.read(|it| it.bank), &key, may_wait, until).await {
+            tail!(Self::await_order(this, key, may_wait, until));
+        }
+    }
+
+    pub async fn await_notes(this: Ref<Self>, wait: log::Wait) -> Result<()> {
+        match wait.look(this.read(|it| it.bank)).await? {
+            Some(wait) => tail!(Self::await_notes(this, wait)),
+            None => Ok(()),
+        }
+    }
+
     /// It is begun by a wake-up, which backpressure cannot refuse.
     #[on_group_end]
     async fn serve(this: Ref<Self>) {
@@ -91,6 +115,11 @@ impl Clerk {
     }
 }
 
+/// For a loop that is to be a call of its own, since its caller has more to do afterwards.
+pub(super) fn of(bank: Ref<Bank>) -> Ref<Clerk> {
+    Ref::new(Clerk { bank, job: None })
+}
+
 fn begin(bank: Ref<Bank>, job: Job) {
     Ref::new(Clerk { bank, job: Some(job) }).wake_at_group_end();
 }
@@ -116,10 +145,10 @@ impl Bank {
         until: Moment,
         heard: Heard,
     ) -> Promise<Payment> {
-        let answer = Ref::new(Clerk { bank: this, job: None }).take_up(order, until, heard);
+        let answer = of(this).take_up(order, until, heard);
         let Some(Err(error)) = answer.settled() else { return answer };
         self.end_arrival(&order.key(), true);
-        Promise::rejected(no_answer("the bank", &error))
+        Promise::rejected(no_answer(THE_BANK, &error))
     }
 }
 
@@ -133,7 +162,7 @@ pub(super) fn take_ends<T: Copy>(parts: &mut Parts, open: &mut Vec<(u8, T)>) -> 
         let end = match (ends.next_if(|end| end.0 == place), &end) {
             (Some((_, end)), _) => end,
             (None, None) => return true,
-            (None, Some(Break::Call(error))) if error.code() == Some(Code::NoSuchMethod) => End::Alone,
+            (None, Some(Break::Call(error))) if is_too_much(error) => End::Alone,
             // Each has the fate of the list's call, which may say that it did not run.
             (None, Some(Break::Call(_))) => End::Later(parts.next.cast()),
             (None, Some(Break::Later(error))) => End::Failed(no_answer(THE_HUB, error)),

@@ -44,10 +44,9 @@ impl Bank {
     /// Begins a slice of the errands that the bank's state calls for. Returns whether none was left.
     pub(super) fn revive_errands(&mut self, this: Ref<Self>) -> bool {
         let Some((account, request)) = self.reviving.take() else { return true };
-        let accounts =
-            Vec::from_iter(self.watched.iter_after(account.as_ref()).take(SLICE_ROWS).map(|it| it.0));
-        let requests =
-            Vec::from_iter(self.sent.iter_after(request.as_ref()).take(SLICE_ROWS - accounts.len()));
+        let most = page_of(SLICE_ROWS);
+        let accounts = Vec::from_iter(self.watched.iter_after(account.as_ref()).take(most).map(|it| it.0));
+        let requests = Vec::from_iter(self.sent.iter_after(request.as_ref()).take(most - accounts.len()));
         for account in &accounts {
             // The one that it replaces ends when it is woken.
             self.nudge(*account);
@@ -58,7 +57,7 @@ impl Bank {
         for (id, _) in requests.iter().filter(|(_, it)| it.state == RequestState::Open) {
             self.begin_errand(this, Task::Chase(id.clone(), 0));
         }
-        self.reviving = (accounts.len() + requests.len() == SLICE_ROWS).then(|| {
+        self.reviving = (accounts.len() + requests.len() == most).then(|| {
             (accounts.last().copied().or(account), requests.last().map(|it| it.0.clone()).or(request))
         });
         false

@@ -5,15 +5,18 @@ mod misfiled;
 mod paged;
 mod put_back;
 mod taking;
+mod walks;
 
+use balances::Reckoning;
 pub(super) use balances::balance_at;
 use paged::Seen;
 pub(super) use taking::Entry;
 use vatkeep_sdk::prelude::*;
+use walks::{Runs, Walk};
 
-use super::{Bank, parse_cursor};
+use super::{Bank, THE_BANK, parse_cursor};
 use crate::{
-    Page, SLICE_ROWS, digest,
+    Page, SLICE_ROWS, digest, heard,
     messages::Side,
     refusal,
     shelf::{Shelf, merge},
@@ -107,14 +110,6 @@ impl Run {
     const ONLY: Self = Self { first: 0, end: OPEN, earliest: Time(0), latest: Time::NEVER };
 }
 
-#[record]
-#[derive(Clone, Copy)]
-struct Place {
-    run: Run,
-    /// The next time and number.
-    key: (Time, u64),
-}
-
 #[object]
 #[derive(Default)]
 pub struct History {
@@ -165,8 +160,64 @@ pub struct History {
     marked_in: u64,
 }
 
+/// Each of these may take any number of cranks, so it is a call of its own.
 #[methods]
-impl History {}
+impl History {
+    /// The first lines of a period that follow a cursor, each with its time.
+    pub async fn find_lines(
+        this: Ref<Self>,
+        account: u64,
+        period: Period,
+        after: Option<String>,
+        wanted: usize,
+    ) -> Result<Vec<(Time, Line)>> {
+        if !this.update(|it| it.refile(account)) {
+            sleep(Duration::ZERO).await;
+            tail!(Self::find_lines(this, account, period, after, wanted));
+        }
+        let walk = this.read(|it| it.walk_after(account, period, after.as_deref()))?;
+        tail!(Self::finding_lines(this, walk, wanted, Vec::new()))
+    }
+
+    async fn finding_lines(
+        this: Ref<Self>,
+        walk: Walk,
+        wanted: usize,
+        mut lines: Vec<(Time, Line)>,
+    ) -> Result<Vec<(Time, Line)>> {
+        let lacking = wanted - lines.len();
+        let (found, rest) = this.read(|it| {
+            let mut found = Vec::new();
+            let rest = it.walk(walk, Runs::All, |time, line| {
+                found.push((time, line));
+                found.len() < lacking
+            });
+            (found, rest)
+        });
+        lines.extend(found);
+        let Some(walk) = rest else { return Ok(lines) };
+        tail!(Self::find_more_lines(this, walk, wanted, lines))
+    }
+
+    async fn find_more_lines(
+        this: Ref<Self>,
+        walk: Walk,
+        wanted: usize,
+        lines: Vec<(Time, Line)>,
+    ) -> Result<Vec<(Time, Line)>> {
+        sleep(Duration::ZERO).await;
+        tail!(Self::finding_lines(this, walk, wanted, lines))
+    }
+
+    pub async fn reckon(this: Ref<Self>, reckoning: Reckoning) -> Result<i64> {
+        let reckoning = this.update(|it| it.reckon_slice(reckoning))?;
+        if let Some(balance) = reckoning.balance() {
+            return Ok(balance);
+        }
+        sleep(Duration::ZERO).await;
+        tail!(Self::reckon(this, reckoning))
+    }
+}
 
 impl History {
     /// Whether no line has been pruned.
@@ -209,10 +260,10 @@ impl History {
     }
 
     fn extend_run(&mut self, account: u64, number: u64, at: Time, is_recovered: bool) {
-        let has_fallen = || at < self.latest && self.lines_from(account, Time(at.0 + 1), 0).next().is_some();
         let mut run = match self.runs.get(&(account, OPEN)) {
             Some(run) => run,
-            None if is_recovered || has_fallen() => Run { latest: self.latest, ..Run::ONLY },
+            // It may have no later line, but only a search of the shelf could tell.
+            None if is_recovered || at < self.latest => Run { latest: self.latest, ..Run::ONLY },
             None => return,
         };
         if at < run.latest || is_recovered != self.is_recovered(account, run) {
@@ -263,7 +314,7 @@ impl History {
         format!("{}-{number}{}", time.0, mark.map_or(String::new(), |(_, mark)| format!(".{mark:x}")))
     }
 
-    fn place_of(&self, account: u64, period: Period, after: Option<&str>) -> Result<Place> {
+    fn walk_after(&self, account: u64, period: Period, after: Option<&str>) -> Result<Walk> {
         period.since.map(|since| self.check_kept(since)).transpose()?;
         let (time, number) = after.and_then(|it| it.split('.').next()).map_or(Ok((0, 0)), parse_cursor)?;
         let first_kept = self.first_from(0).map_or(u64::MAX, |(first, _)| first);
@@ -279,7 +330,12 @@ impl History {
         if after.is_some() && number.saturating_add(1) < first_kept {
             self.check_kept(Time(time))?;
         }
-        Ok(Place { run: self.run_of(account, number), key: (Time(time), number.saturating_add(1)) })
+        Ok(Walk {
+            account,
+            period,
+            run: self.run_of(account, number),
+            key: (Time(time), number.saturating_add(1)),
+        })
     }
 
     /// The run that would have a line with this number.
@@ -288,39 +344,12 @@ impl History {
         next.filter(|(key, _)| key.0 == account).map_or(Run::ONLY, |(_, run)| run)
     }
 
-    /// Up to so many lines of a period, in the ledger's order, and where to go on if any may be left.
-    fn search(
-        &self,
-        account: u64,
-        period: Period,
-        mut place: Place,
-        most: usize,
-    ) -> (Vec<(Time, Line)>, Option<Place>) {
-        let (mut found, mut work) = (Vec::new(), 0);
-        while work < READ_AT_ONCE {
-            let Run { first, end, earliest, latest } = place.run;
-            let (time, number) = place.key.max((earliest.max(period.since.unwrap_or_default()), first));
-            let is_within = |time| time <= latest && period.before.is_none_or(|before| time < before);
-            for (time, line) in self.lines_from(account, time, number).take_while(|it| is_within(it.0)) {
-                if found.len() == most || work >= READ_AT_ONCE {
-                    return (found, Some(Place { key: (time, line.number), ..place }));
-                }
-                work += 1;
-                found.extend((first..end).contains(&line.number).then_some((time, line)));
-            }
-            if end == OPEN {
-                return (found, None);
-            }
-            place = Place { run: self.run_of(account, end), key: Default::default() };
-            work += 2;
-        }
-        (found, Some(place))
-    }
-
     /// Of those that are apart, as all are that version 0.6 read.
     pub(super) fn slice_after(&self, number: u64) -> Vec<Line> {
         let keys = self.by_number.iter_after(Some(&number)).take(SLICE_ROWS);
-        keys.filter_map(|(number, (account, time))| self.lines.get(&(account, time, number))).collect()
+        keys.filter_map(|(number, (account, time))| self.lines.get(&(account, time, number)))
+            .sliced()
+            .collect()
     }
 
     /// An account's lines under a settlement's ID. Of any payer's credits, it gives enough to show that several have paid.
@@ -370,7 +399,7 @@ impl History {
         let old =
             self.by_number.iter().take_while(|(number, (_, time))| *time < before && *number < first_paged);
         let old = Vec::from_iter(old.take(SLICE_ROWS));
-        for &(number, (account, time)) in &old {
+        for &(number, (account, time)) in old.iter().sliced() {
             self.by_number.remove(&number);
             self.escrows.remove(&number);
             self.wide.remove(&number);
@@ -396,19 +425,12 @@ pub(super) async fn statement(
     limit: Option<usize>,
 ) -> Result<Statement> {
     let (history, ledger) = bank.read(|bank| (bank.history, bank.place.party));
-    misfiled::refile(history, account).await;
-    let mut next = Some(history.read(|it| it.place_of(account, period, after))?);
     let state = || (incarnation(), history.read(|it| it.whole_since));
-    let (mut lines, wanted, began) = (Vec::new(), crate::page_rows(limit) + 1, state());
-    while let Some(place) = next {
-        let (found, rest) = history.read(|it| it.search(account, period, place, wanted - lines.len()));
-        lines.extend(found.into_iter().map(|(time, line)| ((time, line.number), line)));
-        next = rest.filter(|_| lines.len() < wanted);
-        if next.is_some() {
-            sleep(Duration::ZERO).await;
-        }
-    }
-    let Page { mut rows, next, more } = Page::of(lines.into_iter(), limit);
+    let (began, wanted) = (state(), crate::page_rows(limit) + 1);
+    let lines =
+        heard(THE_BANK, Some(history.find_lines(account, period, after.map(str::to_owned), wanted).await))?;
+    let lines = lines.into_iter().map(|(time, line)| ((time, line.number), line));
+    let Page { mut rows, next, more } = Page::of(lines, limit);
     put_back::hide_balances(ledger, &mut rows).await?;
     if state() != began {
         return Err(crate::for_now("unavailable", "the bank was pruned or restored meanwhile"));

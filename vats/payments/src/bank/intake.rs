@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Bank, Kept, Order, OrderKey, Payee, Payment, Queueing, aliases, funds_if_any, log,
-    orders::{self, SETTLING, other_terms, outwait, paid_and_pruned, paid_before, refunded_before, send},
+    orders::{self, Attempt, SETTLING, other_terms, paid_and_pruned, paid_before, refunded_before, send},
     requests, returns,
     sendings::{IdState, await_id, id_state, prospect},
     turns,
@@ -38,16 +38,6 @@ impl Bank {
         } else if has_failed && !self.orders.contains(key) {
             self.waits.remove(key);
         }
-    }
-
-    /// Whether each has no rows of its own.
-    pub(super) fn are_new(&self, keys: &[OrderKey]) -> Vec<bool> {
-        let (orders, arriving, voided) =
-            (self.orders.get_many(keys), self.arriving.get_many(keys), self.voided.get_many(keys));
-        let details = self.have_details(keys);
-        (0..keys.len())
-            .map(|it| orders[it].is_none() && arriving[it].is_none() && voided[it].is_none() && !details[it])
-            .collect()
     }
 
     /// An order that was refused may be given anew. One that is pending is sent again, as is one that is [paid already](Self::is_paid_unseen).
@@ -128,19 +118,21 @@ pub(super) fn wrong_name(to: &str, name: &str, checked: Checked) -> Error {
     }
 }
 
-/// The payment that an order asks for. A repeat of a pending one keeps its payee, though the alias may have moved.
+/// The payment that an order asks for. A repeat of a pending one keeps its deadline, and its payee, though the alias may have moved.
 pub(super) async fn draft(this: Ref<Bank>, order: &Order) -> Result<Kept> {
-    let is_pending = |it: &Kept| it.payment.outcome == Outcome::Pending && it.payment.name == order.name;
-    if let Some(kept) =
-        this.read(|bank| bank.order(&order.key()).filter(|it| is_pending(it) && order.repeats(it)))
-    {
+    let pending =
+        || this.read(|bank| bank.order(&order.key()).filter(|it| it.payment.outcome == Outcome::Pending));
+    if let Some(kept) = pending().filter(|it| it.payment.name == order.name && order.repeats(it)) {
         return Ok(kept);
     }
     let payment =
         Payment::new(order.key(), resolve(this, order).await?, order.amount, order.reference.clone())?;
     check_ledger(&payment.payee.ledger)?;
     let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
-    Ok(Kept { alias, ..Payment { name: order.name.clone(), deadline: order.deadline, ..payment }.into() })
+    let first =
+        pending().filter(|it| (&it.payment.payee, it.payment.amount) == (&payment.payee, payment.amount));
+    let deadline = first.map_or(order.deadline, |it| it.payment.deadline);
+    Ok(Kept { alias, ..Payment { name: order.name.clone(), deadline, ..payment }.into() })
 }
 
 pub(super) fn check_ledger(name: &str) -> Result<()> {
@@ -156,8 +148,9 @@ fn check_id(id: &str) -> Result<()> {
 }
 
 /// The span in which an order counts as arriving.
+#[record]
 #[derive(Clone, Copy)]
-pub(super) struct Arrival(Moment);
+pub struct Arrival(Moment);
 
 impl Arrival {
     /// For the crank that stores the order.
@@ -184,6 +177,11 @@ pub(super) async fn receive(
         bank.spill(key);
         bank.arrive(key, until);
     });
+    // None with details can take the ID from now on.
+    let take = async |arrival| match this.read(|bank| bank.conflict_with_details(key)) {
+        Some(conflict) => Err(conflict),
+        None => take(arrival).await,
+    };
     see_through(this, order, until, take).await
 }
 
@@ -280,16 +278,9 @@ async fn pay_as(this: Ref<Bank>, order: &Order, mut kept: Kept, arrival: Arrival
         (Some(repeat), ..) => repeat,
         // An escrow compares no references.
         (_, Some(paid), _) if paid.reference != order.reference => Err(paid_before(&paid)),
-        // The account's errand may be offering another just now.
-        (.., None) => {
-            outwait("busy", async || {
-                arrival.check()?;
-                send(this, &kept, order.mode()).await
-            })
-            .await
-        }
+        (.., None) => Attempt::Send(Box::new(kept), order.mode(), arrival).outwait(this).await,
         (_, None, Some(Queueing { deadline, priority })) if may_queue && !is_voided => {
-            let (deadline, priority) = (Some(deadline), Some(priority));
+            let (deadline, priority) = (kept.payment.deadline.or(Some(deadline)), Some(priority));
             kept.payment = Payment { outcome: Outcome::Queued, deadline, priority, ..kept.payment };
             this.update(|bank| bank.open_order(this, kept.clone()))
         }

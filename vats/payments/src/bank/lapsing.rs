@@ -199,7 +199,7 @@ impl Bank {
         let due =
             Vec::from_iter(self.lapsing.iter().take_while(|(key, _)| key.0 <= through).take(SLICE_ROWS));
         let (mut ids, mut keys, mut gone, floor) = (Vec::new(), Vec::new(), None, self.request_floor.date);
-        for (key, subject) in &due {
+        for (key, subject) in due.iter().sliced() {
             match subject {
                 Subject::Cancelled(key) => _ = self.voided.remove(key),
                 Subject::Payroll(_) if gone == Some(subject) => {}

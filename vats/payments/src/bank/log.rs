@@ -3,11 +3,14 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Kept, Note, OrderKey, Payment, Request, RequestStatus};
+use super::{
+    Bank, Kept, Note, OrderKey, Payment, Request, RequestStatus, THE_BANK,
+    clerk::{self, ClerkCalls},
+};
 use crate::{
     Page,
     companion::{be_informed, write},
-    for_now,
+    for_now, heard,
     messages::{Outcome, RequestState, Side},
 };
 
@@ -58,7 +61,7 @@ pub(crate) enum State {
 }
 
 impl Bank {
-    fn state_of(&self, (kind, account, id): &Subject) -> Option<State> {
+    fn state_to_note(&self, (kind, account, id): &Subject) -> Option<State> {
         if *kind == ORDER {
             let key = (*account, id.clone());
             let Kept { payment, alias, .. } = self.orders.get(&key)?;
@@ -142,7 +145,7 @@ impl Bank {
 
     /// Writes the subject's present state. Nothing waits for that.
     pub(super) fn mention(&self, subject: &Subject) -> Promise<()> {
-        match self.state_of(subject).filter(|_| self.place.is_informed()) {
+        match self.state_to_note(subject).filter(|_| self.place.is_informed()) {
             Some(state) => write(self.place.party, random(), &Note::State(self.author(), state)),
             None => Promise::rejected("the log may have a later state"),
         }
@@ -169,21 +172,46 @@ impl Bank {
     }
 }
 
-/// Returns once no restore can take these back to an earlier state than their present one.
-pub(super) async fn recorded(bank: Ref<Bank>, subjects: &[Subject]) -> Result<()> {
-    let history = incarnation();
-    for _ in 0..LOOKS {
-        let receipt = bank.update(|bank| subjects.iter().fold(None, |last, it| bank.receipt(it).or(last)));
-        let Some(receipt) = receipt else { return Ok(()) };
-        if let Ok(Err(_)) = timeout(LOOK, receipt).await {
+/// For the notes that the directory may lack.
+#[record]
+#[derive(Clone)]
+pub struct Wait {
+    subjects: Vec<Subject>,
+    history: u64,
+    looks: usize,
+}
+
+impl Wait {
+    /// Waits a little, unless the directory has them all. Returns what may be left.
+    pub(super) async fn look(&self, bank: Ref<Bank>) -> Result<Option<Self>> {
+        if self.looks == LOOKS || self.history != incarnation() {
+            let why = "the directory has yet to record this, so a restore could undo it";
+            return Err(for_now("unavailable", why));
+        }
+        let (subjects, receipts): (Vec<_>, Vec<_>) = bank.update(|bank| {
+            self.subjects
+                .iter()
+                .filter_map(|it| bank.receipt(it).map(|receipt| (it.clone(), receipt)))
+                .unzip()
+        });
+        let Some(receipt) = receipts.last() else { return Ok(None) };
+        if let Ok(Err(_)) = timeout(LOOK, *receipt).await {
             be_informed(bank).await?;
             sleep(LOOK).await;
         }
-        if history != incarnation() {
-            break;
-        }
+        Ok(Some(Self { subjects, looks: self.looks + 1, ..*self }))
     }
-    Err(for_now("unavailable", "the directory has yet to record this, so a restore could undo it"))
+}
+
+/// Returns once no restore can take these back to an earlier state than their present one.
+pub(super) async fn recorded(bank: Ref<Bank>, subjects: &[Subject]) -> Result<()> {
+    let mut wait = Wait { subjects: subjects.to_vec(), history: incarnation(), looks: 0 };
+    // The second look is usually the last.
+    while wait.looks < 2 {
+        let Some(rest) = wait.look(bank).await? else { return Ok(()) };
+        wait = rest;
+    }
+    heard(THE_BANK, Some(clerk::of(bank).await_notes(wait).await))
 }
 
 pub(super) async fn show_page(bank: Ref<Bank>, page: Page<Payment, String>) -> Result<Page<Payment, String>> {

@@ -9,11 +9,14 @@
 //! Only the lot's [trip](super::trips) carries an order on. Before anything else acts on one that has yet to end, it is
 //! *spilled*: it gets the rows that it would have had alone, and leaves the index.
 
+use std::rc::Rc;
+
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
 use super::{
     Bank, Kept, Order, OrderKey, Payee, Payment, THE_HUB,
+    orders::SETTLING,
     trips::Client,
     waits::{LOOK_UP, RELAY, SETTLE, Wait},
 };
@@ -209,12 +212,12 @@ impl Lots {
         self.terms.insert(&lot.number, &pack(&lot.terms));
     }
 
-    pub fn terms(&self, lot: u64) -> Bytes {
-        self.terms.get(&lot).expect("a lot is kept while it has an order")
+    pub fn terms(&self, lot: u64) -> Rc<Bytes> {
+        self.terms.shared(&lot).expect("a lot is kept while it has an order")
     }
 
     pub fn open<'a>(&self, number: u64, terms: &'a [u8]) -> Lot<'a> {
-        let progress = self.progress.get(&number).expect("a lot has both rows");
+        let progress = self.progress.shared(&number).expect("a lot has both rows");
         Lot { number, terms: unpack(terms), progress: unpack(&progress) }
     }
 
@@ -272,6 +275,12 @@ impl Lots {
         self.look(key, |terms, _, progress| progress.is_open() && Moment::now().0 < terms.until) == Some(true)
     }
 
+    /// Whether it is open, though its trip should have ended.
+    pub fn is_overdue(&self, key: &OrderKey) -> bool {
+        let is_past = |terms: &Terms<'_>| Moment(terms.until) + SETTLING < Moment::now();
+        self.look(key, |terms, _, progress| progress.is_open() && is_past(terms)) == Some(true)
+    }
+
     pub fn waits(&self, key: &OrderKey) -> Option<Vec<Wait>> {
         self.look(key, |_, slip, progress| slip.waits(progress)).filter(|it| !it.is_empty())
     }
@@ -285,7 +294,7 @@ impl Lots {
             key.0 < before && has_room
         };
         let due = Vec::from_iter(self.ends.iter().take_while(has_room));
-        for (key, (number, places)) in &due {
+        for (key, (number, places)) in due.iter().sliced() {
             vatkeep_sdk::declare_items(places.len());
             let terms = self.terms(*number);
             let mut lot = self.open(*number, &terms);
@@ -307,6 +316,21 @@ impl Bank {
             self.spill_from(&mut lot, nth);
             self.lots.keep(&lot);
         }
+    }
+
+    /// For a [roll](super::rolls) whose call has been cancelled. Its open rows may have left, so a probe must tell.
+    pub(super) fn abandon_lot(&mut self, number: u64, error: &Error) {
+        let Some(terms) = self.lots.terms.shared(&number) else { return };
+        let mut lot = self.lots.open(number, &terms);
+        for nth in 0..lot.progress.len() {
+            if lot.progress[nth].is_open() {
+                self.spill_from(&mut lot, nth);
+                self.lots.take_sending(&lot, nth).inspect(|it| _ = it.1.reject(error.clone()));
+                self.end_arrival(&lot.terms.slips[nth].key(), false);
+                lot.progress[nth].stage = Stage::Gone;
+            }
+        }
+        self.lots.keep(&lot);
     }
 
     pub(super) fn spill_from(&mut self, lot: &mut Lot<'_>, nth: usize) {

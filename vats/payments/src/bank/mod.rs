@@ -28,6 +28,7 @@ mod rolls;
 mod runs;
 mod sendings;
 mod service;
+mod state;
 mod survey;
 mod trips;
 mod turns;
@@ -57,6 +58,7 @@ pub use reader::{BankReader, BankReaderCalls};
 pub use requests::{Request, RequestStatus};
 pub use returns::Return;
 pub(crate) use sendings::IdState;
+use state::Record;
 use survey::Surveyor;
 use trips::{Client, Next, Trip};
 use vatkeep_sdk::{Batch, Cancelled, Eventual, Reply, TakeOver, caller, granted, prelude::*};
@@ -74,6 +76,7 @@ use crate::{
 vat!(Bank, BankReader, Clearing, Clerk, Core, Payer, Counter, Errand, History, Notices, Reviver, Surveyor);
 
 pub(crate) const GRANT: &str = "bank";
+const THE_BANK: &str = "the bank";
 const THE_HUB: &str = "the hub";
 const NO_HUB: &str = "the bank has no hub; call `join` first";
 const THE_LEDGER: &str = "the ledger";
@@ -459,6 +462,11 @@ impl Vat for Bank {
                 clerk::carry(this, call.args.take::<Trip>("trip")?.without_client());
                 return Ok(Reply::new(&Promise::<Payment>::rejected(crate::cancelled("pay"))));
             }
+            "paying_rows" => {
+                let (roll, error) = (call.args.take::<rolls::Roll>("roll")?, crate::cancelled("pay_rows"));
+                this.update(|bank| bank.abandon_lot(roll.lot, &error));
+                return Ok(Reply::new(&Promise::<Vec<bool>>::rejected(error)));
+            }
             method => return Err(crate::cancelled(method)),
         }
         Ok(Reply::new(&()))
@@ -594,11 +602,8 @@ impl Bank {
     ) -> Result<Option<Payment>> {
         let key = &(account, id);
         check_text("an ID", &key.1, MAX_ID_BYTES)?;
-        if let Some(payment) = core::show(this, key, wait == Some(true)).await? {
-            return Ok(Some(payment));
-        }
         payrolls::probe(this, key).await;
-        let payment = orders::show(this, key, wait == Some(true)).await?;
+        let payment = state::show(this, key, wait == Some(true)).await?;
         log::recorded(this, &[log::of_order(key)]).await?;
         let Some(payment) = payment else { return Ok(None) };
         orders::with_known_terms(payment).await.map(Some)
@@ -625,8 +630,11 @@ impl Bank {
     pub async fn cancel(this: Ref<Self>, account: u64, id: String) -> Result<Payment> {
         let key = &(account, id);
         check_text("an ID", &key.1, MAX_ID_BYTES)?;
-        if let Some(payment) = core::cancel(this, key).await? {
-            return Ok(payment);
+        if let Record::Details(_) = this.read(|bank| bank.state_of(key)) {
+            core::cancel(this, key).await?;
+            if let Some(payment) = this.read(|bank| bank.known_outcome(key)) {
+                return orders::with_known_terms(payment).await;
+            }
         }
         let payment = orders::conclude(this, key, Mode::Void).await?;
         if payment.outcome == Outcome::Refunded {
@@ -724,6 +732,9 @@ impl Bank {
     /// Deletes lines, notices, and the payments and requests that ended before a time. Repeat it until it returns true.
     pub async fn prune(this: Ref<Self>, before: Time) -> Result<bool> {
         ensure!(before <= now(), "that time has yet to come");
+        if !this.read(Self::is_ready) {
+            catch_up(this).await?;
+        }
         match this.update(|bank| bank.index_rows() && bank.prune_slice(before) && bank.prune_details(before))
         {
             true => lapsing::prune(this, before).await,

@@ -158,7 +158,8 @@ impl Notices {
 
     /// Returns whether there was nothing to delete.
     pub(super) fn prune(&mut self, before: Time) -> bool {
-        let old = Vec::from_iter(self.rows.iter().take_while(|(_, row)| row.at < before).take(SLICE_ROWS));
+        let old =
+            Vec::from_iter(self.rows.iter().take_while(|(_, row)| row.at < before).take(SLICE_ROWS).sliced());
         old.iter().for_each(|(number, _)| _ = self.rows.remove(number));
         old.is_empty()
     }

@@ -4,15 +4,17 @@
 use vatkeep_sdk::{granted, prelude::*};
 
 use super::{
-    Bank, Line, NO_HUB, THE_HUB,
-    clerk::{self, Forwarding},
+    Bank, Line, NO_HUB, THE_BANK, THE_HUB,
+    clerk::{self, ClerkCalls, Forwarding},
+    intake::Arrival,
     log,
     sendings::{IdState, id_state, prospect},
+    state::{Record, look_up},
     waits,
 };
 use crate::{
-    MAX_ID_BYTES, MAX_TEXT_BYTES, PATIENCE, Refusal, check_text,
-    companion::{be_informed, catch_up},
+    MAX_TEXT_BYTES, PATIENCE, Refusal,
+    companion::be_informed,
     has_code, heard,
     hub::{self, Switch, SwitchCalls},
     is_lasting,
@@ -27,8 +29,8 @@ use crate::{
 
 /// Longer than the hub gives a settlement.
 pub(super) const SETTLING: Duration = Duration::from_secs(70);
-/// A call may await only so often, and each notice wakes one that waits for a payment.
-const WAKE_GAP: Duration = Duration::from_millis(200);
+/// How often an [`Attempt`] is made again.
+const MOST_RETRIES: u32 = 10;
 
 /// The paying account, and the ID.
 pub(super) type OrderKey = (u64, String);
@@ -202,6 +204,13 @@ impl Bank {
         self.sendings.remove(&key);
         // Another order under this ID learns its own fate from the escrow.
         let is_another = earlier.as_ref().is_some_and(|it| terms(it) != terms(sent));
+        // All voids of an ID look alike, so this one may have only found it refunded.
+        if is_another
+            && outcome == Outcome::Refunded
+            && earlier.as_ref().is_some_and(|it| !it.payment.is_open())
+        {
+            (code, reason) = (Some(REFUNDED_BEFORE.to_owned()), None);
+        }
         let mut kept = earlier.filter(|_| !is_another).unwrap_or_else(|| sent.clone());
         if kept.payment.outcome.is_final() {
             return kept.payment;
@@ -298,7 +307,7 @@ impl Bank {
         }
     }
 
-    /// A pending one is forgotten once each of its sendings is known to have done nothing.
+    /// Only [`Self::state_of`] says whether it speaks for its ID. A pending one is forgotten once each of its sendings is known to have done nothing.
     pub(super) fn order(&self, key: &OrderKey) -> Option<Kept> {
         self.stored(key).filter(|it| it.payment.outcome != Outcome::Pending || self.is_in_doubt(key))
     }
@@ -520,30 +529,56 @@ pub(super) fn refuse(bank: Ref<Bank>, kept: &Kept, error: &Error) {
     });
 }
 
-/// Pays or voids an order, out of its turn. Returns only a final outcome.
-pub(super) async fn conclude(bank: Ref<Bank>, key: &OrderKey, mode: Mode) -> Result<Payment> {
-    // The account's errand may be offering it just now.
-    outwait("under_way", async || try_to_conclude(bank, key, mode).await).await
+/// What an account's errand may be in the way of for a moment, since it is offering an order.
+#[record]
+#[derive(Clone)]
+pub enum Attempt {
+    Conclude(OrderKey, Mode),
+    Send(Box<Kept>, Mode, Arrival),
 }
 
-/// Tries for a few seconds while the error has this code.
-pub(super) async fn outwait(code: &str, attempt: impl AsyncFn() -> Result<Payment>) -> Result<Payment> {
-    for tries in 0..10 {
-        match attempt().await {
-            Err(error) if has_code(&error, &[code]) => sleep(Duration::from_millis(5 << tries)).await,
-            answer => return answer,
+impl Attempt {
+    /// Tries for a few seconds.
+    pub(super) async fn outwait(self, bank: Ref<Bank>) -> Result<Payment> {
+        match self.make(bank, 0).await {
+            Some(answer) => answer,
+            None => heard(THE_BANK, Some(clerk::of(bank).retry(self, 1).await)),
         }
     }
-    attempt().await
+
+    /// `None`, after a pause, if it is to be made again.
+    pub(super) async fn make(&self, bank: Ref<Bank>, retries: u32) -> Option<Result<Payment>> {
+        let (answer, code) = match self {
+            Self::Conclude(key, mode) => (try_to_conclude(bank, key, *mode).await, "under_way"),
+            Self::Send(kept, mode, arrival) => match arrival.check() {
+                Ok(()) => (send(bank, kept, *mode).await, "busy"),
+                Err(error) => return Some(Err(error)),
+            },
+        };
+        if retries == MOST_RETRIES || !answer.as_ref().is_err_and(|error| has_code(error, &[code])) {
+            return Some(answer);
+        }
+        sleep(Duration::from_millis(5 << retries)).await;
+        None
+    }
+}
+
+/// Pays or voids an order, out of its turn. Returns only a final outcome.
+pub(super) async fn conclude(bank: Ref<Bank>, key: &OrderKey, mode: Mode) -> Result<Payment> {
+    Attempt::Conclude(key.clone(), mode).outwait(bank).await
 }
 
 async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: Mode) -> Result<Payment> {
-    let (payment, _) = look_up(bank, key).await?;
-    if let Some(payment) = payment.filter(|it| it.outcome.is_final()) {
-        return Ok(payment);
+    let (record, _) = look_up(bank, key).await?;
+    if let Some(payment) = record.payment().filter(|it| it.outcome.is_final()) {
+        return Ok(payment.clone());
     }
     let unknown = || refusal("no_payment", format!("account {account} has no payment or request `{id}`"));
-    let kept = bank.read(|bank| bank.order(key)).ok_or_else(unknown)?;
+    let kept = match record {
+        Record::Plain(kept) => kept,
+        Record::Details(_) => return Err(under_way(id)),
+        _ => return Err(unknown()),
+    };
     let mark = |bank: &mut Bank| {
         if mode == Mode::Void && !kept.payment.is_open() {
             bank.cancelling.insert(key, &());
@@ -563,86 +598,5 @@ async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: 
             }))
         }
         answer => answer,
-    }
-}
-
-/// The ledger is asked only if the bank has no record that is open or final.
-async fn look_up(bank: Ref<Bank>, key: &OrderKey) -> Result<(Option<Payment>, IdState)> {
-    check_text("an ID", &key.1, MAX_ID_BYTES)?;
-    let find = || bank.read(|bank| bank.known_outcome(key).or_else(|| Some(bank.order(key)?.payment)));
-    let mut state = IdState::Unused;
-    if find().is_none_or(|it| !it.outcome.is_final()) {
-        catch_up(bank).await?;
-    }
-    if find().is_none_or(|it| matches!(it.outcome, Outcome::Pending | Outcome::Refused)) {
-        state = id_state(bank, key).await?;
-    }
-    if find().is_none() && state == IdState::Unused && vatkeep_sdk::kernel_may_have_lost_state() {
-        // Version 0.6 also paid from split-off accounts, of which this ledger gets nothing back.
-        super::funds(bank, key.0).await?;
-    }
-    let payment = find();
-    let is_unseen = state == IdState::Held || bank.read(|bank| bank.is_arriving(key));
-    match (payment.as_ref().map(|it| it.outcome), state) {
-        (None | Some(Outcome::Refused), _) if is_unseen => Err(under_way(&key.1)),
-        // One that was refused has been given again, perhaps on other terms.
-        (None | Some(Outcome::Refused), IdState::Refunded) => Err(refunded_before(&key.1)),
-        (None | Some(Outcome::Refused | Outcome::Pending), IdState::Paid) => Err(paid_and_pruned(&key.1)),
-        (None, IdState::TooOld) => Err(refusal(
-            TOO_OLD,
-            format!("`{}` is among the IDs that were forgotten, so it may have been paid", key.1),
-        )),
-        (None, IdState::Unused) if let Some((_, own)) = super::requests::parts(&key.1) => {
-            bank.read(|bank| bank.check_not_lapsed(own)).map(|()| (None, state))
-        }
-        _ => Ok((payment, state)),
-    }
-}
-
-pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Result<Option<Payment>> {
-    check_text("an ID", &key.1, MAX_ID_BYTES)?;
-    if let Some(ended) = bank.read(|bank| bank.stored(key)).filter(|it| it.payment.outcome.is_final()) {
-        return Ok(Some(ended.payment));
-    }
-    let until = Moment::now() + PATIENCE;
-    let outcome = || bank.read(|bank| bank.order(key).map(|kept| kept.payment.outcome));
-    let must_wait = || {
-        Moment::now() < until
-            && match outcome() {
-                None | Some(Outcome::Refused) => bank.read(|bank| bank.is_arriving(key)),
-                Some(outcome) => may_wait && !outcome.is_final(),
-            }
-    };
-    while must_wait() {
-        if matches!(outcome(), Some(Outcome::Queued | Outcome::Requested)) {
-            _ = timeout_at(until, bank.read(|bank| bank.notices).update(|notices| notices.listen())).await;
-        }
-        if must_wait() {
-            sleep(WAKE_GAP).await;
-        }
-    }
-    match (look_up(bank, key).await?, bank.read(|bank| bank.order(key))) {
-        // The ID has ended, so it is not pending, and to ask on which terms cannot pay it.
-        ((_, IdState::Refunded | IdState::TooOld), Some(kept))
-            if kept.payment.outcome == Outcome::Pending =>
-        {
-            send(bank, &kept, Mode::Offer).await.map(Some)
-        }
-        ((payment, _), _) => Ok(payment),
-    }
-}
-
-impl Bank {
-    /// A payment that has ended for good, by this vat's record or by the statement.
-    pub(super) fn known_outcome(&self, key: &OrderKey) -> Option<Payment> {
-        let own = self.stored(key).map(|kept| kept.payment).filter(|it| it.outcome.is_final());
-        own.or_else(|| self.end_with_details(key)).or_else(|| {
-            let mut debits =
-                self.history.read(|history| history.lines_of(&key.1, key.0, super::history::Kind::Debits));
-            let amount = debits.iter().try_fold(0_i64, |sum, line| sum.checked_sub(line.amount))?;
-            let line = debits.pop()?;
-            let payment = Payment::new(key.clone(), line.payee?, amount, line.reference).ok()?;
-            Some(Payment { outcome: Outcome::Committed, ..payment })
-        })
     }
 }

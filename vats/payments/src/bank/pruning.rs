@@ -34,14 +34,14 @@ impl Bank {
     /// Returns whether there was nothing to delete.
     pub(super) fn prune_slice(&mut self, before: Time) -> bool {
         let old = Vec::from_iter(self.ended.iter().take_while(|(key, _)| key.0 < before).take(SLICE_ROWS));
-        for (key, (account, id)) in &old {
+        for (key, (account, id)) in old.iter().sliced() {
             self.ended.remove(key);
             match account {
                 Some(account) => self.prune_order(&(*account, id.clone()), key.1),
                 None => self.prune_request(id),
             }
         }
-        let is_done = self.drop_spent_notes() && old.is_empty() && self.lots.prune(before);
+        let is_done = old.is_empty() && self.drop_spent_notes() && self.lots.prune(before);
         is_done && self.history.update(|it| it.prune(before)) && self.notices.update(|it| it.prune(before))
     }
 

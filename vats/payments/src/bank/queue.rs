@@ -10,6 +10,10 @@ pub(super) const FURTHEST_DEADLINE: Duration = Duration::from_secs(366 * 24 * 36
 /// The start of 2020. A smaller number is a span, or in seconds.
 pub(super) const EARLIEST_TIME: Time = Time(1_577_836_800_000);
 
+/// A page that takes more slices than this is cut short.
+const MOST_SLICES: usize = 16;
+const MOST_IN_SLICE: usize = 2 * SLICE_ROWS;
+
 /// An account, a rank that falls as the priority rises, and a serial number.
 pub(super) type Turn = (u64, u64, u64);
 
@@ -115,12 +119,12 @@ impl Bank {
         queue.filter_map(|(turn, id)| Some((turn, self.orders.get(&(turn.0, id))?)))
     }
 
-    /// Those of a slice that are unpaid, and the turn at which it ended, if it was full.
-    fn slice_of_queue(&self, after: Turn, most: usize) -> (Vec<(String, Payment)>, Option<Turn>) {
-        let slice = Vec::from_iter(self.queue_after(after).take(most));
-        let end = slice.get(most - 1).map(|(turn, _)| *turn);
-        let unpaid = slice.into_iter().filter(|(_, it)| !self.is_paid_unseen(&it.payment));
-        (unpaid.map(|((_, rank, serial), kept)| (format!("{rank}-{serial}"), kept.payment)).collect(), end)
+    /// Up to so many that are unpaid, and the last turn that it has looked at.
+    fn slice_of_queue(&self, after: Turn, most: usize) -> (Vec<(Turn, Payment)>, Option<Turn>) {
+        let mut last = None;
+        let slice = self.queue_after(after).take(MOST_IN_SLICE).sliced().inspect(|it| last = Some(it.0));
+        let unpaid = slice.filter(|(_, it)| !self.is_paid_unseen(&it.payment)).take(most);
+        (unpaid.map(|(turn, kept)| (turn, kept.payment)).collect(), last)
     }
 }
 
@@ -133,14 +137,19 @@ pub(super) async fn list(
 ) -> Result<Page<Payment, String>> {
     let (rank, serial) = after.map_or(Ok((0, 0)), parse_cursor)?;
     let (mut rows, mut after, wanted) = (Vec::new(), (account, rank, serial), page_rows(limit) + 1);
-    loop {
-        let most = (wanted - rows.len()).min(SLICE_ROWS + 1);
-        let (slice, end) = bank.read(|bank| bank.slice_of_queue(after, most));
-        rows.extend(slice);
-        let Some(end) = end.filter(|_| rows.len() < wanted) else {
+    let cursor = |(_, rank, serial): Turn| format!("{rank}-{serial}");
+    for _ in 0..MOST_SLICES {
+        let most = wanted - rows.len();
+        let (slice, last, has_more) = bank.read(|bank| {
+            let (slice, last) = bank.slice_of_queue(after, most);
+            (slice, last, last.is_some_and(|last| bank.queue_after(last).next().is_some()))
+        });
+        rows.extend(slice.into_iter().map(|(turn, payment)| (cursor(turn), payment)));
+        let Some(last) = last.filter(|_| has_more && rows.len() < wanted) else {
             return Ok(Page::of(rows.into_iter(), limit));
         };
-        after = end;
+        after = last;
         sleep(Duration::ZERO).await;
     }
+    Ok(Page { rows: rows.into_iter().map(|it| it.1).collect(), next: Some(cursor(after)), more: true })
 }

@@ -13,7 +13,7 @@ use vatkeep_sdk::prelude::*;
 use super::{Bank, Note, OrderKey, Payment, RELAYED, THE_HUB, THE_LEDGER, funds_if_any, orders, switch};
 use crate::{
     MAX_ID_BYTES, PATIENCE, answer, answer_if_served, check_text,
-    companion::{catch_up, note},
+    companion::{await_note, catch_up, write},
     digest, for_now,
     hub::SwitchCalls,
     messages::{Mode, Outcome, REFUNDED_BEFORE, Side},
@@ -197,18 +197,22 @@ async fn check_not_on_hold(bank: Ref<Bank>, Return { payment, account, .. }: &Re
     if funds_if_any(bank, *account).await?.is_none_or(|funds| funds.incoming == 0) {
         return Ok(());
     }
-    let (ledger, mut after) = (bank.read(|bank| bank.place.party), None);
+    let ledger = bank.read(|bank| bank.place.party);
     let asked = ledger.call::<Option<bool>>("is_incoming", (account, payment));
-    if let Some(is_held) = answer_if_served(THE_LEDGER, PATIENCE, asked).await?.flatten() {
-        return if is_held { Err(under_way(payment)) } else { Ok(()) };
+    let mut is_held = answer_if_served(THE_LEDGER, PATIENCE, asked).await?.flatten();
+    // A ledger of an earlier version can only list its holds.
+    if is_held.is_none() {
+        let holds: Holds = answer(THE_LEDGER, PATIENCE, ledger.call("holds", ((), HOLDS_AT_ONCE))).await?;
+        let is_its = |hold: &Hold| (&hold.id, hold.account) == (payment, *account) && hold.amount > 0;
+        is_held = Some(holds.rows.iter().any(is_its)).filter(|it| *it || holds.next.is_none());
     }
-    loop {
-        let holds: Holds = answer(THE_LEDGER, PATIENCE, ledger.call("holds", (after, HOLDS_AT_ONCE))).await?;
-        if holds.rows.iter().any(|hold| (&hold.id, hold.account) == (payment, *account) && hold.amount > 0) {
-            return Err(under_way(payment));
-        }
-        let Some(next) = holds.next else { return Ok(()) };
-        after = Some(next);
+    match is_held {
+        Some(false) => Ok(()),
+        Some(true) => Err(under_way(payment)),
+        None => Err(for_now(
+            "unavailable",
+            format_args!("the ledger cannot tell yet whether `{payment}` is on hold"),
+        )),
     }
 }
 
@@ -232,8 +236,12 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
             "payers at two ledgers of one name have paid under that ID; pay each back by `pay`"
         );
     }
-    for earlier in refunded {
-        note(bank, &Note::Void(earlier)).await?;
+    let party = bank.read(|bank| bank.place.party);
+    let notes =
+        Vec::from_iter(refunded.into_iter().map(|earlier| write(party, random(), &Note::Void(earlier))));
+    if let Some(&last) = notes.last() {
+        await_note(bank, last).await?;
+        try_join_all(&notes).await.map_err(|(_, error)| for_now("unavailable", error.message()))?;
     }
     let naming = switch(bank).await?.with_expiry(PATIENCE).name_at(address, &payment.payee.ledger);
     let hub = bank.read(|bank| bank.hub.clone());
@@ -252,6 +260,9 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     let payment = Payment { payee, ..payment };
     match super::core::is_offered(bank, terms) {
         true => super::core::pay_return(bank, terms, &payment).await,
+        false if let Some(conflict) = bank.read(|bank| bank.conflict_with_details(&payment.key())) => {
+            Err(conflict)
+        }
         false => orders::send(bank, &Payment { deadline: terms.deadline, ..payment }.into(), Mode::Pay).await,
     }
 }

@@ -25,16 +25,17 @@ impl Review {
 
 /// Reviews a slice, if any is left. Returns how to rest after it.
 pub(super) async fn go_on(bank: Ref<Bank>) -> Option<Reading> {
+    let most = page_of(SLICE_ROWS);
     let (history, ledger, slice) = bank.read(|bank| {
         let after = bank.review.after.as_ref().filter(|_| bank.review.history == incarnation());
-        let slice = || Vec::from_iter(bank.deadlines.iter_after(after).take(SLICE_ROWS));
+        let slice = || Vec::from_iter(bank.deadlines.iter_after(after).take(most));
         (!bank.is_ready()).then(|| (incarnation(), bank.place.party, slice()))
     })?;
     let asked = Vec::from_iter(slice.iter().map(|(due, id)| ledger.call::<IdState>("await_id", (due.0, id))));
     let Ok(states) = join_all(&asked).await.into_iter().collect::<Result<Vec<_>>>() else {
         return Some(Reading::Unsure);
     };
-    if slice.len() < SLICE_ROWS && super::turns::resume(ledger).await.is_err() {
+    if slice.len() < most && super::turns::resume(ledger).await.is_err() {
         return Some(Reading::Unsure);
     }
     bank.update(|bank| {
@@ -48,7 +49,7 @@ pub(super) async fn go_on(bank: Ref<Bank>) -> Option<Reading> {
                 bank.end_order(&kept, refund(REFUNDED_BEFORE));
             }
         }
-        bank.review = Review { history, after: slice.get(SLICE_ROWS - 1).map(|(due, _)| *due) };
+        bank.review = Review { history, after: slice.get(most - 1).map(|(due, _)| *due) };
     });
     Some(Reading::Behind)
 }

@@ -70,7 +70,7 @@ struct Found {
 /// Its lot, and the answer to its note.
 #[record]
 pub(super) struct Roll {
-    lot: u64,
+    pub lot: u64,
     receipt: Promise<()>,
 }
 

@@ -53,11 +53,11 @@ impl Bank {
         let mut run = vec![(head.clone(), kept_back)];
         free = free.saturating_sub(head.payment.amount);
         let behind = head.turn().filter(|_| free > kept_back).into_iter().flat_map(|it| self.queue_after(it));
-        for (_, kept) in behind.take(MOST_READ).take_while(|(_, it)| self.only_waits(it)) {
+        for (_, kept) in behind.take(MOST_READ).sliced().take_while(|(_, it)| self.only_waits(it)) {
             let needed = kept_back.saturating_add(kept.payment.amount);
             if away.contains(&kept.payment.payee.ledger) {
                 kept_back = needed;
-            } else if free < needed || run.len() == LONGEST {
+            } else if free < needed || run.len() == page_of(LONGEST) {
                 break;
             } else {
                 free -= kept.payment.amount;
@@ -69,7 +69,7 @@ impl Bank {
 
     pub(super) fn overdue_from(&self, head: &Kept) -> Run {
         let account = head.payment.account;
-        let later = self.deadlines.iter_after(Some(&head.due())).take(LONGEST - 1);
+        let later = self.deadlines.iter_after(Some(&head.due())).take(page_of(LONGEST) - 1);
         let later = later.take_while(|(due, _)| due.0 == account && due.1 <= now());
         let later = later.filter_map(|(_, id)| self.orders.get(&(account, id)));
         let later = later.take_while(|it| !self.awaits_answer(&it.payment.key()));
@@ -78,7 +78,7 @@ impl Bank {
 
     /// The turns and amounts of those straight behind this one that are for ledgers which are `away`.
     pub(super) fn bound_away_after(&self, kept: &Kept, away: &[String]) -> Vec<(Turn, i64)> {
-        let behind = kept.turn().into_iter().flat_map(|it| self.queue_after(it)).take(MOST_READ);
+        let behind = kept.turn().into_iter().flat_map(|it| self.queue_after(it)).take(MOST_READ).sliced();
         let behind =
             behind.take_while(|(_, it)| away.contains(&it.payment.payee.ledger) && self.only_waits(it));
         behind.map(|(turn, it)| (turn, it.payment.amount)).collect()

@@ -36,6 +36,14 @@ pub(super) async fn surveyed_hub(this: Ref<Bank>, within: Duration) -> Result<St
     answer(THE_HUB, within, end).await.map(|()| hub)
 }
 
+/// The page that follows.
+#[record]
+enum Next {
+    Hub(String, u64),
+    Ledger(Option<(u32, u64)>),
+    End,
+}
+
 #[object(name = "Surveyor")]
 pub struct Surveyor {
     bank: Ref<Bank>,
@@ -46,10 +54,20 @@ impl Surveyor {
     pub async fn ask_hub(this: Ref<Self>, hub: String, after: Option<u64>) -> Result<()> {
         let page = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).unended(after);
         let page = answer("the hub, which must be of version 0.7 or later,", RELAYED, page).await?;
-        this.read(|it| it.bank).update(|bank| page.rows.iter().for_each(|it| bank.adopt_row(it)));
-        match page.next {
-            Some(next) => tail!(Self::ask_hub(this, hub, Some(next))),
-            None => tail!(Self::ask_ledger(this, None)),
+        tail!(Self::adopt(this, page.rows, page.next.map_or(Next::Ledger(None), |it| Next::Hub(hub, it))))
+    }
+
+    async fn adopt(this: Ref<Self>, mut rows: Vec<Unended>, next: Next) -> Result<()> {
+        let bank = this.read(|it| it.bank);
+        rows.drain(..bank.update(|bank| rows.iter().sliced().map(|it| bank.adopt_row(it)).count()));
+        match next {
+            _ if !rows.is_empty() => {
+                sleep(Duration::ZERO).await;
+                tail!(Self::adopt(this, rows, next))
+            }
+            Next::Hub(hub, after) => tail!(Self::ask_hub(this, hub, Some(after))),
+            Next::Ledger(after) => tail!(Self::ask_ledger(this, after)),
+            Next::End => catch_up(bank).await,
         }
     }
 
@@ -57,10 +75,6 @@ impl Surveyor {
         let bank = this.read(|it| it.bank);
         let page = bank.read(|bank| bank.place.party).call::<Page<Unended, (u32, u64)>>("unended", (after,));
         let page = answer(THE_LEDGER, PATIENCE, page).await?;
-        bank.update(|bank| page.rows.iter().for_each(|it| bank.adopt_row(it)));
-        match page.next {
-            Some(next) => tail!(Self::ask_ledger(this, Some(next))),
-            None => catch_up(bank).await,
-        }
+        tail!(Self::adopt(this, page.rows, page.next.map_or(Next::End, |it| Next::Ledger(Some(it)))))
     }
 }

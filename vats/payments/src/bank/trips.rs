@@ -15,7 +15,7 @@ use super::{
     lots::{Lot, Progress, Slip, Stage, Terms},
     orders::{SETTLING, check_terms},
     payrolls,
-    sendings::{did_not_run, is_in_doubt_after},
+    sendings::{did_not_run, is_in_doubt_after, is_too_much},
     waits::if_slow,
 };
 use crate::{
@@ -353,7 +353,7 @@ impl<'a, 'b> Round<'a, 'b> {
             None if self.bank.has_given_up(message.since) => Some(Resolved::Alone),
             None if Moment::now() < message.due() => None,
             None => Some(Resolved::Failed(silent(THE_HUB))),
-            Some(Break::Call(error)) if error.code() == Some(Code::NoSuchMethod) => Some(Resolved::Alone),
+            Some(Break::Call(error)) if is_too_much(&error) => Some(Resolved::Alone),
             Some(Break::Call(error)) => heard::<()>(THE_HUB, Some(Err(error))).err().map(Resolved::Failed),
             Some(Break::Later(error)) => Some(Resolved::Failed(no_answer(THE_HUB, &error))),
         };

@@ -6,7 +6,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Bank, Kept, OrderKey, THE_LEDGER, queue::Turn};
-use crate::{PATIENCE, answer_if_served};
+use crate::{PATIENCE, answer_if_served, heard};
 
 /// As the amount that an offer must leave.
 const NOT_ITS_TURN: i64 = i64::MAX;
@@ -61,10 +61,13 @@ pub(super) async fn secure(bank: Ref<Bank>, key: &OrderKey) -> Result<()> {
         let turn = bank.orders.get(key).filter(|it| it.payment.is_open()).and_then(|it| it.turn());
         turn.map_or_else(Vec::new, |turn| bank.turn_back_those_behind(turn))
     });
-    for call in calls {
-        answer_if_served(THE_LEDGER, PATIENCE, call).await?;
-    }
-    Ok(())
+    // The ledger answers them in order.
+    let Some(&last) = calls.last() else { return Ok(()) };
+    answer_if_served(THE_LEDGER, PATIENCE, last).await?;
+    let has_failed = |call: &&Promise<()>| {
+        !call.settled().is_some_and(|it| it.err().is_none_or(|it| it.code() == Some(Code::NoSuchMethod)))
+    };
+    calls.iter().find(has_failed).map_or(Ok(()), |call| heard(THE_LEDGER, call.settled()))
 }
 
 /// Tells the ledger that it has heard of every queued order in this history.

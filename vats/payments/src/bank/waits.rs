@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Bank, OrderKey};
-use crate::messages::Outcome;
+use crate::{companion::Companion, messages::Outcome};
 
 /// As in an escrow's timeline.
 const SLOW_MS: u64 = 250;
@@ -59,7 +59,9 @@ pub(super) fn note(bank: Ref<Bank>, key: &OrderKey, whom: &str, what: &str, ms: 
 
 impl Bank {
     pub(super) fn evidence_of(&self, key: &OrderKey) -> Option<Evidence> {
-        let status = Standing { id: key.1.clone(), outcome: self.order(key)?.payment.outcome };
+        let outcome = self.state_of(key).payment()?.outcome;
+        let status =
+            (outcome.is_final() || self.is_ready()).then(|| Standing { id: key.1.clone(), outcome })?;
         Some(Evidence {
             status,
             account: key.0,

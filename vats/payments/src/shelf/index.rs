@@ -218,7 +218,8 @@ impl Shelf {
             asked.extend(left.map(|&segment| (level as u64, bucket, segment)));
         }
         let mut places = Vec::new();
-        for bucket in self.buckets.get_many(asked).iter().flatten() {
+        self.buckets.prefetch(&asked);
+        for bucket in asked.iter().filter_map(|key| self.buckets.shared(key)) {
             places.extend(bucket.as_chunks().0.iter().filter(|entry| key_of(entry) == key).map(place_of));
         }
         places.sort_unstable();

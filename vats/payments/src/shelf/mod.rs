@@ -163,7 +163,7 @@ impl Shelf {
             })
         });
         fetched.flatten().flat_map(move |place| {
-            let page = self.pages.get(&place).expect("a page is kept until the floor has passed it");
+            let page = self.pages.shared(&place).expect("a page is kept until the floor has passed it");
             let rows = rows_of(&page).filter(|(bits, _)| bits & key.bits() == key.bits());
             Vec::from_iter(rows.filter_map(|(_, row)| pick(row)))
         })

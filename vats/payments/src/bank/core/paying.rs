@@ -14,15 +14,15 @@ use super::{
 use crate::{
     PATIENCE, Refusal, answer,
     bank::{
-        Bank, IdState, Kept, NO_HUB, Order, OrderKey, Payee, Payment, Return,
-        orders::{check_terms, other_terms, paid_before},
+        Bank, IdState, NO_HUB, Order, OrderKey, Payee, Payment, Return,
+        orders::{check_terms, other_terms},
         sendings::id_state,
         trips::{Client, Trip},
     },
     check_text,
     companion::{Companion, be_informed},
     for_now, is_lasting,
-    messages::{Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side},
+    messages::{Outcome, PAID_BEFORE, Side},
     refusal, under_way,
 };
 
@@ -289,40 +289,15 @@ impl Bank {
         })
     }
 
-    fn may_be_plain(&self, keys: &[OrderKey]) -> Vec<bool> {
-        self.orders.get_many(keys).iter().zip(self.lots.have(keys)).map(|it| it.0.is_some() || it.1).collect()
-    }
-
-    /// For a plain order.
-    pub(in crate::bank) fn conflict_with_details(&self, (account, id): &OrderKey) -> Option<Error> {
-        let name = &(id.clone(), 0, *account);
-        let conflict = |it: Entry| if it.state.is_end() { it.refuse_other(name) } else { under_way(id) };
-        self.clearing().read(|it| it.entries.get(name).map(conflict))
-    }
-
-    /// For an order with details. A plain one that found its ID refunded may have been only a repeat of this.
-    fn conflict_with_plain(&self, key @ (_, id): &OrderKey) -> Option<Error> {
-        let Some(Kept { payment, .. }) = self.order(key) else {
-            return self.lots.is_arriving(key).then(|| under_way(id));
-        };
-        match payment.outcome {
-            Outcome::Pending => Some(under_way(id)),
-            Outcome::Committed => Some(paid_before(&payment)),
-            Outcome::Refused => None,
-            _ => (payment.code.as_deref() != Some(REFUNDED_BEFORE)).then(|| other_terms(id)),
-        }
-    }
-
     /// Of any account, in or out.
     pub(in crate::bank) fn ids_with_details(&self, root: &str, most: usize) -> Vec<String> {
         self.clearing()
             .read(|it| it.entries.beginning_with(root).take(most).map(|(name, _)| name.0).collect())
     }
 
-    /// One with details, if it has ended.
-    pub(in crate::bank) fn end_with_details(&self, (account, id): &OrderKey) -> Option<Payment> {
+    pub(in crate::bank) fn payment_with_details(&self, (account, id): &OrderKey) -> Option<Payment> {
         let name = &(id.clone(), 0, *account);
-        self.clearing().read(|it| Some(it.entries.get(name).filter(|it| it.state.is_end())?.payment(name)))
+        self.clearing().read(|it| Some(it.entries.get(name)?.payment(name)))
     }
 }
 

@@ -6,12 +6,12 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{History, Line, OPEN, Period, Place, READ_AT_ONCE, Run, misfiled, put_back};
+use super::{History, HistoryCalls, OPEN, Period, READ_AT_ONCE, Run, Runs, Walk};
 use crate::{
     PATIENCE, answer,
-    bank::{Bank, THE_LEDGER},
+    bank::{Bank, THE_BANK, THE_LEDGER},
     companion::catch_up,
-    for_now, refusal,
+    for_now, heard, refusal,
 };
 
 /// For a client whose clock is ahead of the ledger's.
@@ -48,94 +48,121 @@ pub(in crate::bank) async fn balance_at(bank: Ref<Bank>, account: u64, time: Tim
     catch_up(bank).await?;
     let present: i64 = answer(THE_LEDGER, PATIENCE, ledger.call("balance_after", (account, time))).await?;
     catch_up(bank).await?;
-    misfiled::refile(history, account).await;
-
-    let run = last_run_begun_by(history, account, time).await;
-    let next = first_later_line(history, account, run, after).await;
-    let (next_number, before_next) = match next {
-        Some(Line { number, amount, balance: Some(balance), .. }) => (number, balance - amount),
-        _ => (OPEN, present),
-    };
-    let correction = correction(history, account, run.first, next_number, time).await;
-    let too_early = put_back::sum_since(history, account, next_number, after).await;
+    let reckoning = Reckoning { account, time, step: Step::Refile, first: 0, next: OPEN, sum: present };
+    let balance = heard(THE_BANK, Some(history.reckon(reckoning).await));
     history.read(|it| it.check_kept(after))?;
     if began_in != incarnation() {
         return Err(for_now("unavailable", "the bank was restored meanwhile"));
     }
-    Ok(before_next.wrapping_add(correction?).wrapping_sub(too_early))
+    balance
 }
 
-/// Of those whose lines have balances. Every line before it counts.
-async fn last_run_begun_by(history: Ref<History>, account: u64, time: Time) -> Run {
-    let has_begun = |it: &History, run: Run| run.earliest <= time && !it.is_recovered(account, run);
-    let open = history.read(|it| Some(it.run_of(account, OPEN)).filter(|run| has_begun(it, *run)));
-    if let Some(open) = open {
-        return open;
-    }
-    let mut run = history.read(|it| it.run_of(account, 0));
-    let mut found = Run { first: 0, ..run };
-    loop {
-        (found, run) = history.read(|it| {
-            let next = |run: &Run| (run.end != OPEN).then(|| it.run_of(account, run.end));
-            let slice = std::iter::successors(Some(run), next).take(READ_AT_ONCE);
-            slice.fold((found, run), |(found, _), run| (if has_begun(it, run) { run } else { found }, run))
-        });
-        if run.end == OPEN {
-            return found;
-        }
-        sleep(Duration::ZERO).await;
-    }
-}
-
-/// From this run on, and of those that have a balance. A map is read only forwards, so the answer is worked back from it.
-async fn first_later_line(history: Ref<History>, account: u64, run: Run, after: Time) -> Option<Line> {
-    let period = Period { since: Some(after), before: None };
-    let mut place = Place { run, key: Default::default() };
-    loop {
-        let (line, rest) = history.read(|it| it.find_with_balance(account, period, place));
-        match rest {
-            Some(rest) if line.is_none() => place = rest,
-            _ => return line,
-        }
-        sleep(Duration::ZERO).await;
-    }
-}
-
-/// What the recovered lines from `first` on add to the balance just before the line `next`, to make it that at `time`.
-async fn correction(
-    history: Ref<History>,
+/// A balance that is being worked out. A map is read only forwards, so that goes back from the first later line, or from the present.
+#[record]
+#[derive(Clone, Copy)]
+pub struct Reckoning {
     account: u64,
-    mut first: u64,
-    next: u64,
     time: Time,
-) -> Result<i64> {
-    let mut sum = 0_i64;
-    loop {
-        let slice = history.read(|it| {
-            let lines = it.recovered.iter_from(&(account, first));
-            Vec::from_iter(lines.take_while(|(key, _)| key.0 == account).take(READ_AT_ONCE))
-        });
-        for ((_, number), line) in &slice {
-            let times = i64::from(line.is_up_to(time)?) - i64::from(*number < next);
-            (sum, first) = (sum.wrapping_add(line.amount.wrapping_mul(times)), number + 1);
-        }
-        if slice.len() < READ_AT_ONCE {
-            return Ok(sum);
-        }
-        sleep(Duration::ZERO).await;
+    step: Step,
+    /// Every line before this one counts.
+    first: u64,
+    /// The first later line that has a balance.
+    next: u64,
+    sum: i64,
+}
+
+#[record]
+#[derive(Clone, Copy)]
+enum Step {
+    Refile,
+    /// Seeks the last run with balances that had begun by then. It has found the one, and is to look at the other.
+    FindRun(Run, Run),
+    FindNext(Walk),
+    /// Counts each recovered line from this one on by its own time.
+    Correct(u64),
+    /// Does the same for those that were [put back](super::put_back), and come before this line.
+    TakeOff(Walk, u64),
+    Done,
+}
+
+impl Reckoning {
+    pub(super) fn balance(&self) -> Option<i64> {
+        matches!(self.step, Step::Done).then_some(self.sum)
+    }
+
+    fn later_lines_from(&self, run: Run) -> Walk {
+        let period = Period { since: Some(Time(self.time.0.saturating_add(1))), before: None };
+        Walk::from_start_of(run, self.account, period)
     }
 }
 
 impl History {
-    /// The first such line of a slice of the period, and where to go on if any may be left.
-    fn find_with_balance(&self, account: u64, period: Period, place: Place) -> (Option<Line>, Option<Place>) {
-        let (first, rest) = self.search(account, period, place, 1);
-        let (lines, rest) = match rest {
-            Some(rest) if first.iter().all(|(_, line)| line.balance.is_none()) => {
-                self.search(account, period, rest, READ_AT_ONCE)
+    /// Goes on until a step takes more than one slice.
+    pub(super) fn reckon_slice(&mut self, mut it: Reckoning) -> Result<Reckoning> {
+        loop {
+            let step = self.take_step(&mut it)?;
+            let is_same = std::mem::discriminant(&step) == std::mem::discriminant(&it.step);
+            it.step = step;
+            if is_same || is_spent() {
+                return Ok(it);
             }
-            _ => (first, rest),
-        };
-        (lines.into_iter().map(|(_, line)| line).find(|line| line.balance.is_some()), rest)
+        }
+    }
+
+    /// Returns the next.
+    fn take_step(&mut self, it: &mut Reckoning) -> Result<Step> {
+        let Reckoning { account, time, .. } = *it;
+        Ok(match it.step {
+            Step::Refile if !self.refile(account) => Step::Refile,
+            Step::Refile => {
+                let (first, open) = (self.run_of(account, 0), self.run_of(account, OPEN));
+                let start = if self.has_begun(account, open, time) { open } else { first };
+                Step::FindRun(Run { first: 0, ..first }, start)
+            }
+            Step::FindRun(mut found, mut run) => {
+                for _ in (0..READ_AT_ONCE).sliced() {
+                    found = if self.has_begun(account, run, time) { run } else { found };
+                    if run.end == OPEN {
+                        it.first = found.first;
+                        return Ok(Step::FindNext(it.later_lines_from(found)));
+                    }
+                    run = self.run_of(account, run.end);
+                }
+                Step::FindRun(found, run)
+            }
+            Step::FindNext(walk) => {
+                let rest = self.walk(walk, Runs::WithBalances, |_, line| {
+                    let before = line.balance.map(|balance| balance - line.amount);
+                    before.inspect(|before| (it.next, it.sum) = (line.number, *before)).is_none()
+                });
+                rest.map_or(Step::Correct(it.first), Step::FindNext)
+            }
+            Step::Correct(from) => {
+                let lines = self.recovered.iter_from(&(account, from)).take_while(|it| it.0.0 == account);
+                let mut last = None;
+                for ((_, number), line) in lines.take(READ_AT_ONCE).sliced() {
+                    let times = i64::from(line.is_up_to(time)?) - i64::from(number < it.next);
+                    (it.sum, last) = (it.sum.wrapping_add(line.amount.wrapping_mul(times)), Some(number));
+                }
+                match (last, self.last_put_back(account)) {
+                    (Some(last), _) => Step::Correct(last + 1),
+                    (None, Some(last)) => {
+                        Step::TakeOff(it.later_lines_from(self.run_of(account, 0)), it.next.min(last + 1))
+                    }
+                    (None, None) => Step::Done,
+                }
+            }
+            Step::TakeOff(walk, end) => {
+                let rest = self.walk(walk, Runs::All, |_, line| {
+                    (line.number < end).then(|| it.sum = it.sum.wrapping_sub(line.amount)).is_some()
+                });
+                rest.map_or(Step::Done, |walk| Step::TakeOff(walk, end))
+            }
+            Step::Done => Step::Done,
+        })
+    }
+
+    fn has_begun(&self, account: u64, run: Run, time: Time) -> bool {
+        run.earliest <= time && !self.is_recovered(account, run)
     }
 }

@@ -18,14 +18,12 @@ pub(super) enum Refiled {
     All,
 }
 
-pub(super) async fn refile(history: Ref<History>, account: u64) {
-    while history.read(|it| it.may_have_misfiled(account)) {
-        history.update(|it| it.refile_slice(account));
-        sleep(Duration::ZERO).await;
-    }
-}
-
 impl History {
+    /// Moves a slice. Returns whether there was nothing to do.
+    pub(super) fn refile(&mut self, account: u64) -> bool {
+        self.may_have_misfiled(account).then(|| self.refile_slice(account)).is_none()
+    }
+
     /// Version 0.6 left no mark.
     fn may_have_misfiled(&self, account: u64) -> bool {
         let first_marked = self.marks.iter().next().map_or(OPEN, |(first, _)| first);
@@ -41,7 +39,7 @@ impl History {
         };
         let first_marked = self.marks.iter().next().map_or(OPEN, |(first, _)| first);
         let slice = Vec::from_iter(self.apart_from(account, key.0, key.1).take(SLICE_ROWS));
-        for (filed, line) in &slice {
+        for (filed, line) in slice.iter().sliced() {
             key = (*filed, line.number + 1);
             if !(first..first_marked).contains(&line.number) {
                 continue;
@@ -56,7 +54,7 @@ impl History {
             }
             previous = at;
         }
-        let is_done = slice.len() < SLICE_ROWS;
+        let is_done = slice.len() < SLICE_ROWS && slice.last().is_none_or(|it| it.1.number + 1 == key.1);
         self.refiled
             .insert(&account, &if is_done { Refiled::All } else { Refiled::UpTo { key, first, previous } });
     }

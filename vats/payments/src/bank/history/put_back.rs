@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use vatkeep_sdk::prelude::*;
 
-use super::{History, Line, Period, Place, READ_AT_ONCE};
+use super::{History, Line};
 use crate::{PATIENCE, answer_if_served, bank::THE_LEDGER};
 
 impl History {
@@ -19,7 +19,7 @@ impl History {
         }
     }
 
-    fn last_put_back(&self, account: u64) -> Option<u64> {
+    pub(super) fn last_put_back(&self, account: u64) -> Option<u64> {
         let (number, _) = self.last_fall.get(&account)?;
         (self.was_restored.get(&0) == Some(true)).then_some(number)
     }
@@ -34,24 +34,4 @@ pub(super) async fn hide_balances(ledger: Ref, lines: &mut [Line]) -> Result<()>
         lines.iter_mut().filter(|line| numbers.contains(&line.number)).for_each(|line| line.balance = None);
     }
     Ok(())
-}
-
-/// The sum of such lines that come before the line `next`, and are dated from `since` on.
-pub(super) async fn sum_since(history: Ref<History>, account: u64, next: u64, since: Time) -> i64 {
-    let Some(last) = history.read(|it| it.last_put_back(account)) else { return 0 };
-    let (end, period) = (next.min(last + 1), Period { since: Some(since), before: None });
-    let mut place = Place { run: history.read(|it| it.run_of(account, 0)), key: Default::default() };
-    let mut sum = 0_i64;
-    loop {
-        let (lines, rest) = history.read(|it| it.search(account, period, place, READ_AT_ONCE));
-        for (_, line) in lines {
-            if line.number >= end {
-                return sum;
-            }
-            sum = sum.wrapping_add(line.amount);
-        }
-        let Some(rest) = rest else { return sum };
-        place = rest;
-        sleep(Duration::ZERO).await;
-    }
 }

@@ -71,7 +71,7 @@ impl Bank {
         let (mut rest, mut lines) = (unpack_rows(packed).peekable(), Vec::with_capacity(AT_ONCE));
         while rest.peek().is_some() {
             lines.clear();
-            lines.extend(rest.by_ref().take(AT_ONCE));
+            lines.extend(rest.by_ref().take(page_of(AT_ONCE)));
             self.take_lines(&lines);
         }
     }
