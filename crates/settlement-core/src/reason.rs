@@ -18,6 +18,8 @@ pub enum Kind {
     /// The ID is another settlement's.
     IdUsed,
     Cancelled,
+    /// Another try of the ID was refunded.
+    RefundedBefore,
     Other,
 }
 

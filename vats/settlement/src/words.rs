@@ -16,6 +16,7 @@ impl vatkeep_settlement_core::Reason for Reason {
             Cause::LedgerUnavailable => Kind::Unavailable,
             Cause::IdUsed => Kind::IdUsed,
             Cause::ByOperator => Kind::Cancelled,
+            Cause::RefundedBefore => Kind::RefundedBefore,
             _ => Kind::Other,
         }
     }

@@ -2,10 +2,10 @@
 
 use core::ops::DerefMut;
 
-use super::{Attempt, Bar, Effects, Part, Stage, Terms};
+use super::{Abort, Attempt, Bar, Effects, Outcome, Part, Stage, State, Terms};
 use crate::{End, Kind, Objection, Reason, Why};
 
-/// The failure of the whole message that a part was in.
+/// The failure of the whole message that a part was in. It is never a verdict on the try.
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub struct Failure<R> {
     /// Backpressure refused it.
@@ -13,7 +13,16 @@ pub struct Failure<R> {
     /// The ledger has been lost, or takes nothing.
     pub is_lost: bool,
     pub may_have_run: bool,
+    /// The message had other tries too.
+    pub is_shared: bool,
     pub reason: R,
+}
+
+impl<R> Failure<R> {
+    /// The ledger serves, and took the whole message back, as at a trap. Any one try in it may have caused that.
+    fn may_be_anothers(&self) -> bool {
+        self.is_shared && !(self.is_busy || self.is_lost || self.may_have_run)
+    }
 }
 
 pub type ObjectionTo<T> = Objection<<T as Terms>::Reason, <T as Terms>::Owner>;
@@ -35,6 +44,11 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             Ok(Some(Objection::Screening)) if was_reserve && !is_vote => effects.ask_for_vote = true,
             Ok(Some(objection)) => self.object(part, objection),
             Err(failure) if is_vote => self.lose_vote(part, failure),
+            Err(failure) if failure.may_be_anothers() => {
+                // A reserve is never sent again, so the try makes way for another, as if it had been put off.
+                self.parts[part].reach(if before == Stage::Asked { Stage::Absent } else { before });
+                return Effects { go_alone: true, ..effects };
+            }
             Err(failure) => {
                 effects.stall = failure.is_busy && before != Stage::Asked;
                 self.fail(part, failure);
@@ -79,6 +93,9 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             (Asked | Revived, Declined(reason)) => {
                 // A revoked mandate stores nothing.
                 let lacks_refund = reason.kind() == Kind::NotAllowed && duties.keeps_refund;
+                if reason.kind() == Kind::RefundedBefore && self.terms.pays(part) {
+                    self.note_refunded_before(reason.clone());
+                }
                 self.refund(reason);
                 if lacks_refund { Absent } else { Done }
             }
@@ -108,6 +125,15 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         self.parts[part].reach(next);
     }
 
+    /// The ID's refund is an earlier try's, perhaps on other terms. So whatever else has ended this one is not its reason.
+    fn note_refunded_before(&mut self, reason: T::Reason) {
+        if let State::Aborting(abort @ Abort { is_refund: true, outcome: Outcome::Pending, .. }) =
+            &mut self.head.state
+        {
+            abort.reason = reason;
+        }
+    }
+
     /// Only a payer's ledger owns the ID.
     fn hear_paid(&mut self, part: usize, owner: T::Owner) {
         if self.is_refused || !self.terms.pays(part) || !T::is_sound(&owner) {
@@ -132,14 +158,14 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
     /// A reserve is never sent again.
     #[cold]
     pub(super) fn fail(&mut self, part: usize, failure: Failure<T::Reason>) {
-        let Failure { is_busy, is_lost, may_have_run, reason } = failure;
+        let Failure { is_busy, is_lost, may_have_run, reason, .. } = failure;
         let next = match self.parts[part].stage {
             Stage::Asked => {
-                // Neither is a reason to use up an ID, and a refund would need room at the payer's ledger.
+                // These two also bar a refund that has been decided, which would need room at the payer's ledger.
                 if is_lost || is_busy && self.terms.pays(part) {
                     self.refuse(part, reason);
                 } else {
-                    self.refund(reason);
+                    self.drop_for(reason);
                 }
                 if may_have_run { Stage::Unknown } else { Stage::Absent }
             }

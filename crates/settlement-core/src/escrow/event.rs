@@ -83,6 +83,8 @@ pub struct Effects {
     pub stall: bool,
     /// The ledger may lack what it was sent.
     pub resync: bool,
+    /// A message that it shared has failed. It is to share no more, nor is a try that takes its place.
+    pub go_alone: bool,
 }
 
 impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {

@@ -1,7 +1,8 @@
 //! A try at its escrow.
 //!
 //! A try *ends* once. It commits if every ledger holds its share in time. It is refunded if one declines or
-//! the time is up, and dropped if one cannot say whether the ID was paid, or the clock whether the time is up.
+//! the time is up, and dropped if one fails or cannot say whether the ID was paid, or the clock whether the time
+//! is up.
 //!
 //! Its *outcome* is only what ledgers have confirmed, since any ID may have been paid through another escrow,
 //! and this one may yet lose its disk. A try that comes to no outcome is forgotten, and its client gets an

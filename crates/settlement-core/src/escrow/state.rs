@@ -61,9 +61,9 @@ pub enum Bar<R, O> {
         owner: O,
         is_asked: bool,
     },
-    /// A ledger wants a firm reserve, and the others have agreed. Once its holds are freed, a firm try takes
-    /// its place. A second reserve under its own number would follow later ones, and a restored ledger would
-    /// not ask for it.
+    /// A ledger wants a firm reserve, or failed at a message that had others too, and the rest have agreed. Once
+    /// its holds are freed, another try takes its place. A second reserve under its own number would follow
+    /// later ones, and a restored ledger would not ask for it.
     Deferred,
 }
 

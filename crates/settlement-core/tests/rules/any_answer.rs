@@ -31,7 +31,12 @@ fn answers() -> Vec<Answered> {
     let failures = failures.into_iter().chain([(false, false, true)]);
     let failures =
         failures.map(|(is_busy, is_lost, may_have_run)| Err(failure(is_busy, is_lost, may_have_run)));
-    objections.into_iter().map(|it| Ok(Some(it))).chain([Ok(None)]).chain(failures).collect()
+    objections
+        .into_iter()
+        .map(|it| Ok(Some(it)))
+        .chain([Ok(None), Err(shared_trap())])
+        .chain(failures)
+        .collect()
 }
 
 fn in_doubt_events(attempt: &Try, is_remote: &'static [bool]) -> Vec<Event<'static, Layout>> {
@@ -100,8 +105,12 @@ fn crank(before: &World, layout: Layout, event: Event<Layout>, clock: Clock) -> 
         Event::Judged(_) => world.is_in_doubt = false,
         _ => {}
     }
+    let is_failure = matches!(event, Event::Heard { answer: Err(_), .. } | Event::Unsent(..));
     attempt.apply(event);
     let end = attempt.end();
+    if is_failure && before.row.head.end().is_none() {
+        assert!(matches!(end, None | Some(End::Dropped)), "a failed message is no verdict");
+    }
     attempt.advance(Some(&clock).filter(|_| !world.is_in_doubt));
     if end.is_none() && attempt.end() == Some(End::Committed) {
         assert!(clock == IN_TIME && attempt.due.is_some(), "it commits in time, and after its condition");

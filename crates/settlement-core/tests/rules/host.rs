@@ -117,7 +117,12 @@ pub fn heard(layout: Layout, part: usize, answer: Answered, is_vote: bool) -> Ev
 }
 
 pub fn failure(is_busy: bool, is_lost: bool, may_have_run: bool) -> Failure<Reason> {
-    Failure { is_busy, is_lost, may_have_run, reason: OTHER }
+    Failure { is_busy, is_lost, may_have_run, is_shared: false, reason: OTHER }
+}
+
+/// A trap at a message that had other tries too.
+pub fn shared_trap() -> Failure<Reason> {
+    Failure { is_shared: true, ..failure(false, false, false) }
 }
 
 #[derive(Clone, Copy, PartialEq, Debug)]

@@ -116,7 +116,12 @@ impl World {
             Message::Other => vec![self.at_ledger(part, Step { effect: None, answer: Ok(()) }, false)],
         };
         let unrun = [failure(true, false, false), failure(false, true, false), failure(false, false, false)];
-        next.extend(unrun.map(|failure| hear(Err(failure), message == Message::Vote, IN_TIME)));
+        next.extend(
+            unrun
+                .into_iter()
+                .chain([shared_trap()])
+                .map(|failure| hear(Err(failure), message == Message::Vote, IN_TIME)),
+        );
         next
     }
 

@@ -294,7 +294,7 @@ impl Try {
         };
         let reason = Reason::new(code, error.to_string());
         let reason = if is_vote { reason } else { reason.at(self.terms.parts[part].moves[0].leg) };
-        Failure { is_busy, is_lost, may_have_run, reason: reason.into() }
+        Failure { is_busy, is_lost, may_have_run, is_shared: false, reason: reason.into() }
     }
 
     /// What its client is told, once no more is to be waited for.

@@ -4,6 +4,7 @@
 //! their tries, and no other state. A lone settlement's own call is its flight, so that it costs no crank of any other.
 
 use vatkeep_sdk::prelude::*;
+use vatkeep_settlement_core::escrow::Failure;
 
 use super::{
     Escrow, Status,
@@ -218,7 +219,8 @@ impl Escrow {
             vatkeep_sdk::declare_items(also.len() / 2);
         }
         let mut round = self.take_up(also);
-        if timeouts.iter().any(|(_, due)| now > *due) {
+        // A message may have expired with its tries' time, which another flight keeps.
+        if timeouts.iter().any(|(_, due)| now > *due) || answered.iter().any(|(_, answer)| answer.is_err()) {
             self.advance(&mut round);
         }
         for (message, answer) in answered {
@@ -269,7 +271,10 @@ impl Escrow {
             }
             let answer = match said {
                 Ok(objection) => Ok(objection.map(vetted)),
-                Err(error) => Err(it.attempt.failure(part, error, message.is_vote)),
+                Err(error) => {
+                    let is_shared = message.parts.len() > 1;
+                    Err(Failure { is_shared, ..it.attempt.failure(part, error, message.is_vote) })
+                }
             };
             let Message { is_vote, is_remote, .. } = *message;
             let effects = it.attempt.apply(Event::Heard { part, answer, is_vote, is_remote });
@@ -278,6 +283,9 @@ impl Escrow {
             }
             if effects.go_on {
                 Courier::spawn(this, Task::GoOnFunded(number));
+            }
+            if effects.go_alone {
+                self.suspects.add(number);
             }
             is_refused |= effects.stall;
             is_lost |= effects.resync;

@@ -28,7 +28,7 @@ fn other_legs(status: &Status) -> Error {
         .with_data(status)
 }
 
-fn unknown_ledger(status: &Status, why: &str) -> Error {
+pub(super) fn unknown_ledger(status: &Status, why: &str) -> Error {
     let id = &status.id;
     Error::new(format!("the ID `{id}` is used, and the escrow cannot tell whether for these legs: {why}"))
         .with_data(status)

@@ -41,6 +41,7 @@ mod routes;
 mod row;
 mod seal;
 mod settle;
+mod suspects;
 mod tellers;
 mod terms;
 mod tries;
@@ -73,6 +74,7 @@ use recovery::{Act, BookIndex, Restoration};
 pub use recovery::{CONDITIONS_GRANT, EscrowAgent, EscrowAgentCalls};
 use replies::Clients;
 use routes::Splits;
+use suspects::Suspects;
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
 use tries::Tries;
@@ -115,6 +117,9 @@ pub struct Escrow {
     /// The fingerprints of the tellers that debit no split-off account.
     #[map(name = "home_tellers")]
     home_tellers: Map<u64, ()>,
+    /// What each revoked teller could debit, by its fingerprint, unless that was any account.
+    #[map(name = "former_scopes")]
+    former_scopes: Map<u64, Accounts>,
     #[section]
     #[serde(skip)]
     links: Links,
@@ -167,6 +172,9 @@ pub struct Escrow {
     #[section]
     #[serde(default, rename = "witnesses", skip_serializing_if = "Witnessing::is_unused")]
     witnesses: Witnessing,
+    #[section]
+    #[serde(default, rename = "suspects", skip_serializing_if = "Suspects::is_empty")]
+    suspects: Suspects,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -199,6 +207,7 @@ impl Escrow {
             conditions: Conditions::default(),
             files: Files::default(),
             home_tellers: Map::new(),
+            former_scopes: Map::new(),
             links: Links::default(),
             clocks: Map::new(),
             secrets: Map::new(),
@@ -218,6 +227,7 @@ impl Escrow {
             payees: Payees::default(),
             splits: Splits::default(),
             witnesses: Witnessing::default(),
+            suspects: Suspects::default(),
         });
         this.update(|escrow| {
             escrow.witnesses.skip_upgrades();

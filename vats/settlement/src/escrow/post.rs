@@ -1,4 +1,4 @@
-//! Sending what tries owe their ledgers, in one message to each.
+//! Sending what tries owe their ledgers, in one message to each. A [suspect](super::suspects) has messages of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -139,6 +139,8 @@ impl Escrow {
             .filter(|it| it.attempt.owner().is_some())
             .for_each(|it| self.recall_once(&mut it.attempt));
         let (mut sent, mut refusal, mut has_failed) = (Vec::new(), None, false);
+        // No message may overtake one that has been refused.
+        let mut stalled = BTreeSet::new();
         for (ledger, Batch { link, is_due, bytes, parts, expires, late_refund }) in
             self.batches(round, draining, links)
         {
@@ -148,7 +150,7 @@ impl Escrow {
                     let failure = round[place].attempt.failure(part, &unavailable(&ledger), false);
                     round[place].attempt.apply(Event::Unsent(part, failure));
                 }
-            } else if is_due {
+            } else if is_due && !stalled.contains(&ledger) {
                 let (door, bytes) = (link.door(), Bytes::from(bytes));
                 // A crank's moment is rounded up, and an expiry is not, so this one ends only after the timeout.
                 let span = expires.map(|due| {
@@ -172,6 +174,7 @@ impl Escrow {
                     continue;
                 };
                 self.stall(this, &ledger);
+                stalled.insert(ledger.clone());
                 refusal = Some(error);
             }
             parts.iter().for_each(|&(place, _)| self.links.owe(&ledger, round[place].number));
@@ -198,6 +201,7 @@ impl Escrow {
         let (mut batches, mut places, mut secret) = (Vec::<(String, Batch)>::new(), BTreeMap::new(), None);
         for (place, InHand { number, attempt }) in round.iter().enumerate() {
             let (number, mut outline, mut recalls, mut tag) = (*number, None, None, None);
+            let is_alone = round.len() == 1 || self.suspects.contains(number);
             for (part, parcel) in attempt.parcels.iter().enumerate() {
                 let Some(owed) = attempt.owes(part) else { continue };
                 let mut open = || {
@@ -212,7 +216,9 @@ impl Escrow {
                     ));
                     batches.len() - 1
                 };
-                let nth = if round.len() == 1 {
+                let nth = if is_alone {
+                    // Later tries join no earlier message, since a ledger must get its reserves in order.
+                    places.remove(attempt.ledger_bytes(part));
                     open()
                 } else {
                     *places.entry(attempt.ledger_bytes(part)).or_insert_with(open)

@@ -149,7 +149,7 @@ impl Escrow {
                 self.replies.give(&mut outbox, *number, attempt, Reply::Now(answer));
             }
             if attempt.has_reply && attempt.makes_way() {
-                let answer = self.try_firmly(*number, attempt);
+                let answer = self.try_again(*number, attempt);
                 self.replies.give(&mut outbox, *number, attempt, Reply::As(answer));
                 attempt.apply(Event::Answered { is_refusal: true });
             }
@@ -159,6 +159,7 @@ impl Escrow {
             if attempt.is_finished() {
                 finished.push(*number);
                 self.recovery.note_finished(*number);
+                self.suspects.remove(*number);
             }
         }
         self.replies.send(&mut outbox);
@@ -166,16 +167,18 @@ impl Escrow {
         self.open.remove(&finished);
     }
 
-    /// Begins the try that takes a deferred one's place, with its ID and its condition. Returns the promise of its answer.
+    /// Begins the try that takes a deferred one's place, with its ID and its condition. It is firm unless a ledger has
+    /// failed to vote. Returns the promise of its answer.
     #[cold]
-    fn try_firmly(&mut self, first: u64, deferred: &Try) -> Promise<Status> {
-        let Head { due, is_item, is_early, may_wait, .. } = *deferred.life;
-        let usual = deferred.terms.head(deferred.begun());
-        let head = Head { due, is_item, is_early, may_wait, is_firm: true, ..usual };
-        let fresh = Try::new(deferred.id.clone(), self.located(deferred.terms.clone()), head);
-        let (when, note) = (deferred.when, deferred.note.clone());
+    fn try_again(&mut self, first: u64, deferred: &Try) -> Promise<Status> {
         self.counts.admitted += 1;
         let (this, number) = (self.this(), self.counts.admitted);
+        let Head { due, is_item, is_early, may_wait, is_firm, .. } = *deferred.life;
+        let is_firm = !self.suspects.pass_on(first, number) || is_firm;
+        let head =
+            Head { due, is_item, is_early, may_wait, is_firm, ..deferred.terms.head(deferred.begun()) };
+        let fresh = Try::new(deferred.id.clone(), self.located(deferred.terms.clone()), head);
+        let (when, note) = (deferred.when, deferred.note.clone());
         let mut round = vec![self.enter(number, Try { when, note, ..fresh })];
         let answer = self.replies.promise(number, &mut round[0].attempt);
         self.gather(this, &round);

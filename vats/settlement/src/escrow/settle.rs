@@ -9,7 +9,7 @@ use super::{
     attempt::{Head, Terms, Try},
     deadline::Deadline,
     flight::{Aloft, Flight},
-    known::Known,
+    known::{Known, unknown_ledger},
     links::{Flow, Link},
     lone::Lone,
     routes::{Atlas, Routes},
@@ -93,14 +93,21 @@ pub(super) async fn settle(
 impl Escrow {
     fn begin(&mut self, this: Ref<Self>, settlement: &Settlement, desk: Option<Ref<Desk>>) -> Result<Next> {
         desk.map_or(Ok(()), |desk| self.check_gift(desk))?;
+        settlement.check_secret()?;
         let (id, is_operator) = (Id::of(&settlement.id), desk.is_none());
         let payer = settlement.id_per_payer.then(|| self.only_payer(this, &settlement.legs)).transpose()?;
         if let Some(found) = self.find_by(&settlement.id, &id, payer.as_ref()) {
-            if let Some(next) = self.take_when(this, &found, settlement, is_operator)? {
+            let scope = self.check_repeater(&settlement.legs);
+            if scope.is_ok()
+                && let Some(next) = self.take_when(this, &found, settlement, is_operator)?
+            {
                 return Ok(next);
             }
             if !is_operator && self.may_have_had_outcome(&settlement.id, payer.as_ref()) {
                 return Err(Cause::UnderWay.refusal(UNCONFIRMED));
+            }
+            if let Err(why) = scope {
+                return Err(unknown_ledger(&found.status(), &why));
             }
             return self
                 .recognise(this, settlement, found, is_operator)

@@ -201,8 +201,28 @@ impl Escrow {
     pub(super) fn end_teller(&mut self, this: Ref<Self>, teller: Ref<Teller>) {
         if let Some(ledger) = Self::name_of(this, teller) {
             self.connections.note_name(teller.fingerprint(), &ledger);
+            teller
+                .read(|it| it.debit.clone())
+                .inspect(|debit| self.former_scopes.insert(&teller.fingerprint(), debit));
         }
         party::take_back(self, teller);
+    }
+
+    /// A desk shows no legs. So a repeat is compared only for one who could have paid it, and no one else can confirm a guess.
+    /// Its teller may have been revoked since.
+    pub(super) fn check_repeater(&self, legs: &[Leg]) -> Result<(), String> {
+        for (place, &Leg { ledger: teller, account, .. }) in
+            legs.iter().enumerate().filter(|(_, leg)| leg.amount < 0)
+        {
+            let debit = match teller.is_own() {
+                true => teller.read(|it| it.debit.clone()),
+                false => self.former_scopes.get(&teller.fingerprint()),
+            };
+            if debit.is_some_and(|it| !it.contains(account)) {
+                return Err(format!("leg {place}: this teller may not debit account {account}"));
+            }
+        }
+        Ok(())
     }
 
     /// The escrow's operator may name a ledger by the reference that was connected, in place of a teller.

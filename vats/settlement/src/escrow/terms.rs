@@ -110,6 +110,15 @@ impl Settlement {
         }
     }
 
+    /// Whether its sender may use its ID at all, even to repeat it.
+    pub(super) fn check_secret(&self) -> Result<()> {
+        if let Some(name) = locked_deal_name(&self.id) {
+            let is_own = self.note.as_ref().is_some_and(|secret| deal_id(name, secret) == self.id);
+            ensure!(is_own, "only the arbiter that made the ID `{}` can use it", self.id);
+        }
+        Ok(())
+    }
+
     pub fn check(&self) -> Result<()> {
         check_id(&self.id)?;
         ensure!((2..=MAX_LEGS).contains(&self.legs.len()), "a settlement has 2 to {MAX_LEGS} legs");
@@ -120,10 +129,7 @@ impl Settlement {
         }
         let note_bytes = self.note.as_ref().map_or(0, |note| note.len());
         ensure!(note_bytes <= MAX_NOTE_BYTES, "a note is at most {MAX_NOTE_BYTES} bytes");
-        if let Some(name) = locked_deal_name(&self.id) {
-            let is_own = self.note.as_ref().is_some_and(|secret| deal_id(name, secret) == self.id);
-            ensure!(is_own, "only the arbiter that made the ID `{}` can use it", self.id);
-        }
+        self.check_secret()?;
         let memo_bytes: usize = self.legs.iter().flat_map(|leg| &leg.memo).map(|memo| memo.len()).sum();
         ensure!(
             memo_bytes <= MAX_MEMO_BYTES,

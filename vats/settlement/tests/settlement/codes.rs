@@ -49,7 +49,8 @@ fn a_refund_has_its_code_in_its_status_and_in_the_outcomes() {
         _ => ledger::run(delivery, host),
     };
     world.upgrade(market.banks[1], "ledger", failing, ()).unwrap();
-    check(market.settle("failed", 5), Cause::Declined);
+    assert_eq!(refusal(market.settle("failed", 5)), (Cause::Declined, true));
+    assert_eq!(market.outcome("failed"), None);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use crate::{
         settle::Next,
         when::{Unread, fingerprint},
     },
+    id::locked_deal_name,
 };
 
 /// In place of its fingerprint.
@@ -23,8 +24,8 @@ const QUIET_FAILURES: u32 = 6;
 
 const LOST: Alarm = Alarm::new(
     "lost_when",
-    "A lost disk broke this funded deal's `when`, so its money stays on hold. Have its client repeat `settle` with the `when`. \
-     To refund it, give its ID to the escrow's `cancel`.",
+    "A lost disk broke this funded deal's `when`, so its money stays on hold. Have its client repeat `settle` with the `when`, \
+     or bring back the vat that it names as `when_from`. To refund it, give its ID to the escrow's `cancel`.",
 );
 
 /// The grant of a settlement's `when_from`. Its method `when(id)` gives the promise again, in a list.
@@ -70,12 +71,13 @@ impl Escrow {
         answer
     }
 
-    /// Gives such a deal the `when` of a repeat, whose sender must be able to debit its payers.
+    /// Gives such a deal the `when` of a repeat, whose sender must be able to debit its payers. A payer is no judge of a deal that
+    /// names a vat for that, so such a repeat must have come with the ID's secret, or through the root.
     pub(in crate::escrow) fn take_when(
         &mut self,
         this: Ref<Self>,
         found: &Found,
-        Settlement { legs, when, .. }: &Settlement,
+        Settlement { id, legs, when, .. }: &Settlement,
         is_operator: bool,
     ) -> Result<Option<Next>> {
         let (Found::Kept(kept), Some(when)) = (found, when) else { return Ok(None) };
@@ -89,6 +91,10 @@ impl Escrow {
             return Err(
                 Cause::UnderWay.refusal("the escrow was restored, and has yet to hear how this deal stands")
             );
+        }
+        let has_keeper = self.attempt(kept.number).is_some_and(|it| it.terms.when_from.is_some());
+        if has_keeper && !is_operator && locked_deal_name(id).is_none() {
+            return Ok(None);
         }
         legs.iter().try_for_each(|leg| self.ledger_of(this, leg, is_operator).map(drop))?;
         Ok(Some(Next::Watch(kept.number, self.answer_anew(kept.number, fingerprint(*when)))))
