@@ -24,6 +24,7 @@ use crate::{
     SLICE_ROWS,
     messages::{Outcome, Side, Status},
     parts::{MOST_LISTED, pack, unpack},
+    silent,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +35,13 @@ pub(super) struct Terms<'a> {
     pub until: u64,
     #[serde(borrow)]
     pub slips: Vec<Slip<'a>>,
+}
+
+impl Terms<'_> {
+    /// Whether their trip should have ended.
+    fn is_overdue(&self) -> bool {
+        Moment(self.until) + SETTLING < Moment::now()
+    }
 }
 
 /// An order.
@@ -239,8 +247,24 @@ impl Lots {
         lot.progress[nth].stage = Stage::Gone;
     }
 
-    pub fn take_sending(&mut self, lot: &Lot<'_>, nth: usize) -> Option<(Promise<Status>, Resolver<Status>)> {
-        self.sendings.remove(&lot.number_of(nth))
+    /// For one that had left when it was spilled.
+    pub fn take_sending(&mut self, lot: &Lot<'_>, nth: usize) -> (Promise<Status>, Resolver<Status>) {
+        self.sendings.remove(&lot.number_of(nth)).unwrap_or_else(|| Promise::open_until(Time::NEVER))
+    }
+
+    /// A trip that has trapped answers none. They stay in doubt, but a probe can then tell. Returns whether there was none.
+    pub fn end_overdue_sendings(&mut self) -> bool {
+        let is_overdue = |number: &u64| {
+            let terms = self.terms.shared(&(number / MOST_LISTED as u64));
+            terms.is_none_or(|it| unpack::<Terms<'_>>(&it).is_overdue())
+        };
+        let overdue = self.sendings.iter().take_while(|it| is_overdue(&it.0));
+        let overdue = Vec::from_iter(overdue.take(SLICE_ROWS).sliced());
+        for (number, (_, sending)) in &overdue {
+            sending.reject(silent(THE_HUB));
+            self.sendings.remove(number);
+        }
+        overdue.is_empty()
     }
 
     pub fn has(&self, key: &OrderKey) -> bool {
@@ -275,10 +299,9 @@ impl Lots {
         self.look(key, |terms, _, progress| progress.is_open() && Moment::now().0 < terms.until) == Some(true)
     }
 
-    /// Whether it is open, though its trip should have ended.
+    /// Whether it is open, though its lot is overdue.
     pub fn is_overdue(&self, key: &OrderKey) -> bool {
-        let is_past = |terms: &Terms<'_>| Moment(terms.until) + SETTLING < Moment::now();
-        self.look(key, |terms, _, progress| progress.is_open() && is_past(terms)) == Some(true)
+        self.look(key, |terms, _, progress| progress.is_open() && terms.is_overdue()) == Some(true)
     }
 
     pub fn waits(&self, key: &OrderKey) -> Option<Vec<Wait>> {
@@ -325,7 +348,7 @@ impl Bank {
         for nth in 0..lot.progress.len() {
             if lot.progress[nth].is_open() {
                 self.spill_from(&mut lot, nth);
-                self.lots.take_sending(&lot, nth).inspect(|it| _ = it.1.reject(error.clone()));
+                self.lots.take_sending(&lot, nth).1.reject(error.clone());
                 self.end_arrival(&lot.terms.slips[nth].key(), false);
                 lot.progress[nth].stage = Stage::Gone;
             }

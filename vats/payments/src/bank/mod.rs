@@ -344,6 +344,7 @@ fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
             _ => return Ok(None),
         },
         "request" => Restart::new("request", (args.take::<Request>("request")?,)),
+        "prune" => Restart::new("prune", (args.take::<Time>("before")?,)),
         "prompt" => Restart::new("chase", (args.take::<String>("id")?,)),
         _ => return companion::take_over(call),
     }))
@@ -351,7 +352,9 @@ fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
 
 impl Vat for Bank {
     /// Version 0.6 cannot read a request that has `failed`. Each call that would is taken over.
-    const DESPITE_OPEN_CALLS: &[&str] = &["Bank.maps.sent", "History.maps.lines", "Notices.maps.rows"];
+    /// Only `prune` reads what lapses, and it is taken over too. No call reads another's clerk.
+    const DESPITE_OPEN_CALLS: &[&str] =
+        &["Bank.maps.lapsing", "Clerk", "Bank.maps.sent", "History.maps.lines", "Notices.maps.rows"];
     const TAKE_OVER: Option<TakeOver> = Some(take_over);
 
     fn start(mut args: Args) -> Result<Ref<Self>> {
@@ -803,7 +806,11 @@ impl Bank {
             reading = review::go_on(this).await.unwrap_or(reading);
         }
         if this.update(|bank| {
-            bank.revive_errands(this) && bank.index_rows() && bank.note_backlog() && bank.index_spellings()
+            bank.lots.end_overdue_sendings()
+                && bank.revive_errands(this)
+                && bank.index_rows()
+                && bank.note_backlog()
+                && bank.index_spellings()
         }) {
             companion::rest(this, round, reading).await;
         }

@@ -22,7 +22,7 @@ use crate::{
 
 pub(super) const PREFIX: &str = "return~";
 const HOLDS_AT_ONCE: usize = 1000;
-const MOST_PARTS: u32 = 100;
+pub(super) const MOST_PARTS: u32 = 100;
 /// Others can give their IDs the root of a return's. With so many, each part is looked up.
 const MOST_ALIKE: usize = 32;
 /// As much of the first payment's ID as fits in a return's.
@@ -57,11 +57,6 @@ pub struct Return {
 /// How the ID of each return of a payment begins.
 pub(super) fn stem(id: &str) -> String {
     format!("{PREFIX}{}~", &id[..id.floor_char_boundary(SHOWN_ID_BYTES)])
-}
-
-/// All of a return's ID but the number of its part.
-pub(super) fn root_of(id: &str) -> Option<&str> {
-    id.rfind('~').filter(|_| id.starts_with(PREFIX)).map(|end| &id[..=end])
 }
 
 impl Bank {

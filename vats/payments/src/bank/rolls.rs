@@ -283,7 +283,7 @@ impl Bank {
     /// Returns what is to be told of its sending.
     fn let_go(&mut self, lot: &mut Lot<'_>, nth: usize, step: &mut Step) -> Resolver<Status> {
         self.spill_from(lot, nth);
-        let (answer, resolver) = self.lots.take_sending(lot, nth).expect("it was in doubt");
+        let (answer, resolver) = self.lots.take_sending(lot, nth);
         let row = lot.terms.slips[nth].kept(&lot.progress[nth]);
         lot.progress[nth].stage = Stage::Gone;
         self.end_arrival(&row.payment.key(), false);

@@ -4,7 +4,7 @@
 
 use vatkeep_sdk::{abi::Effect, granted, prelude::*};
 
-use super::{Bank, Kept, OrderKey, RELAYED, THE_HUB, THE_LEDGER, funds_if_any, orders::SETTLING};
+use super::{Bank, Kept, OrderKey, RELAYED, THE_HUB, THE_LEDGER, funds_if_any};
 use crate::{
     PATIENCE, answer, answer_if_served,
     companion::catch_up,
@@ -31,8 +31,6 @@ pub(super) struct Sending {
     hub: String,
     /// None if it is only presumed.
     answer: Option<Promise<Status>>,
-    #[serde(default, rename = "since")]
-    since: Moment,
 }
 
 /// For the failure of a sending's call.
@@ -55,7 +53,7 @@ impl Bank {
     /// The sendings that may have paid, or may yet, newest first.
     fn doubts(&self, key: &OrderKey) -> Vec<Sending> {
         let (mut sendings, mut heard) = (self.sendings.get(key).unwrap_or_default(), Vec::new());
-        sendings.retain(|Sending { hub, answer, .. }| {
+        sendings.retain(|Sending { hub, answer }| {
             // A hub takes a bank's calls in order, so some answers speak for the earlier ones too.
             let (is_in_doubt, covers_earlier) = match answer.and_then(Promise::settled) {
                 _ if heard.contains(hub) => return false,
@@ -77,15 +75,11 @@ impl Bank {
         !self.doubts(key).is_empty() || self.lots.order(key).is_some_and(|it| !it.payment.outcome.is_final())
     }
 
-    /// Those that the present hub has yet to answer.
-    fn unanswered(&self, key: &OrderKey) -> impl Iterator<Item = Sending> {
-        self.doubts(key).into_iter().filter(|it| {
+    /// Whether the present hub has yet to answer a sending.
+    pub(super) fn awaits_answer(&self, key: &OrderKey) -> bool {
+        self.doubts(key).iter().any(|it| {
             Some(&it.hub) == self.hub.as_ref() && it.answer.is_some_and(|it| it.settled().is_none())
         })
-    }
-
-    pub(super) fn awaits_answer(&self, key: &OrderKey) -> bool {
-        self.unanswered(key).next().is_some()
     }
 
     pub(super) fn is_at_another_hub(&self, key: &OrderKey) -> bool {
@@ -93,11 +87,10 @@ impl Bank {
     }
 
     /// Whether it is pending, and only a new question to the present hub can show that it did nothing.
-    /// An overdue answer may never come, since the call that was to pass it on may have trapped.
     pub(super) fn is_stranded(&self, key: &OrderKey) -> bool {
         self.order(key).is_some_and(|it| it.payment.outcome == Outcome::Pending)
             && !self.is_at_another_hub(key)
-            && self.unanswered(key).all(|it| it.since + SETTLING < Moment::now())
+            && !self.awaits_answer(key)
     }
 
     /// Stores a pending order, which is in doubt until the hub has answered a later sending.
@@ -106,7 +99,7 @@ impl Bank {
         self.orders.insert(key, kept);
         if !self.is_in_doubt(key) {
             let hub = self.hub.clone().unwrap_or_default();
-            self.sendings.insert(key, &vec![Sending { hub, answer: None, since: Moment::now() }]);
+            self.sendings.insert(key, &vec![Sending { hub, answer: None }]);
         }
     }
 
@@ -125,7 +118,7 @@ impl Bank {
             self.spill(key);
         }
         let mut sendings = self.doubts(key);
-        sendings.insert(0, Sending { hub, answer: Some(answer), since: Moment::now() });
+        sendings.insert(0, Sending { hub, answer: Some(answer) });
         self.sendings.insert(key, &sendings);
     }
 }

@@ -48,15 +48,19 @@ pub(super) enum Client {
 #[derive(Clone)]
 pub(super) struct Trip {
     lot: u64,
-    /// Each with the place of its first order.
-    clients: Vec<(u8, Client)>,
+    /// That of its first orders.
+    client: Client,
     messages: Vec<Message>,
     /// How many it has sent.
     count: u8,
-    /// How many orders the bank had [taken](super::crowding) as it began.
-    mark: u64,
     /// Only so that `vatkeep why` finds the call.
     ids: Vec<String>,
+    /// How many orders the bank had [taken](super::crowding) as it began.
+    #[serde(default)]
+    mark: u64,
+    /// Each with the place of its first order.
+    #[serde(default)]
+    later_clients: Vec<(u8, Client)>,
 }
 
 #[record(compact)]
@@ -97,13 +101,18 @@ impl Next {
 }
 
 impl Trip {
-    fn new(bank: &Bank, lot: &Lot<'_>, clients: Vec<(u8, Client)>) -> Self {
-        let ids = Vec::from_iter((clients[0].1 == Client::Caller).then(|| lot.terms.slips[0].id.to_owned()));
-        Self { lot: lot.number, clients, messages: Vec::new(), count: 0, mark: bank.crowding.mark(), ids }
+    fn new(bank: &Bank, lot: &Lot<'_>, client: Client, later_clients: Vec<(u8, Client)>) -> Self {
+        let ids = Vec::from_iter((client == Client::Caller).then(|| lot.terms.slips[0].id.to_owned()));
+        let mark = bank.crowding.mark();
+        Self { lot: lot.number, client, messages: Vec::new(), count: 0, ids, mark, later_clients }
     }
 
     pub fn without_client(self) -> Self {
-        Self { clients: vec![(0, Client::Gone)], ..self }
+        Self { client: Client::Gone, ..self }
+    }
+
+    fn clients(&self) -> impl Iterator<Item = Client> {
+        [self.client].into_iter().chain(self.later_clients.iter().map(|it| it.1))
     }
 
     pub async fn wait(&self, bank: Ref<Bank>) {
@@ -202,7 +211,7 @@ impl Bank {
         let may_go = self.may_go_now(this, lot.progress.len());
         self.crowding.note_taken(lot.progress.len());
         if may_go {
-            let trip = Trip::new(self, &lot, vec![(0, client)]);
+            let trip = Trip::new(self, &lot, client, Vec::new());
             return Round::new(this, self, lot, trip).begin();
         }
         let (answer, guest) = (client == Client::Caller).then(|| Promise::open_until(Time::NEVER)).unzip();
@@ -224,7 +233,7 @@ impl Bank {
         declare_items(count);
         let mut lot = lots.remove(0);
         self.lots.merge(&mut lot, lots);
-        let trip = Trip::new(self, &lot, clients);
+        let trip = Trip::new(self, &lot, clients.remove(0).1, clients);
         if let Some(trip) = Round::new(this, self, lot, trip).begin().into_trip() {
             clerk::carry(this, trip);
         }
@@ -246,7 +255,7 @@ impl Bank {
                 round.trip.messages.push(message);
             }
         }
-        if !trip.ids.is_empty() && trip.clients[0].1 != Client::Caller
+        if !trip.ids.is_empty() && trip.client != Client::Caller
             || round.trip.messages.iter().any(|it| it.since.elapsed() >= SLOW)
         {
             let all = round.lot.terms.slips.iter().zip(&round.lot.progress);
@@ -259,7 +268,7 @@ impl Bank {
 impl<'a, 'b> Round<'a, 'b> {
     fn new(this: Ref<Bank>, bank: &'a mut Bank, lot: Lot<'b>, trip: Trip) -> Self {
         let (ready, ended, answer) = Default::default();
-        let replies = trip.clients.iter().map(|_| Replies::new()).collect();
+        let replies = trip.clients().map(|_| Replies::new()).collect();
         Self { this, bank, lot, trip, ready, ended, replies, answer }
     }
 
@@ -302,9 +311,9 @@ impl<'a, 'b> Round<'a, 'b> {
     }
 
     fn reply(&mut self, nth: usize, reply: Result<Eventual<Payment>>) {
-        let client = self.trip.clients.partition_point(|it| usize::from(it.0) <= nth) - 1;
+        let client = self.trip.later_clients.partition_point(|it| usize::from(it.0) <= nth);
         let (replies, seat) = (&mut self.replies[client], self.lot.terms.slips[nth].seat);
-        match (self.trip.clients[client].1, reply) {
+        match (client.checked_sub(1).map_or(self.trip.client, |it| self.trip.later_clients[it].1), reply) {
             (Client::Batch(_), Ok(Eventual::Now(payment))) => replies.fulfil(seat, payment),
             (Client::Batch(_), Ok(Eventual::Later(answer))) => replies.follow(seat, answer),
             (Client::Batch(_), Err(error)) => replies.reject(seat, error),
@@ -439,7 +448,7 @@ impl<'a, 'b> Round<'a, 'b> {
     /// Returns what is to be told of its sending.
     fn hand_over_sent(&mut self, nth: usize, since: Moment) -> Resolver<Status> {
         self.bank.spill_from(&mut self.lot, nth);
-        let (answer, resolver) = self.bank.lots.take_sending(&self.lot, nth).expect("it had left");
+        let (answer, resolver) = self.bank.lots.take_sending(&self.lot, nth);
         let kept = self.lot.terms.slips[nth].kept(&self.lot.progress[nth]);
         self.hand_over(nth, Heard::Sent(Box::new(kept), answer, since));
         resolver
@@ -483,7 +492,7 @@ impl<'a, 'b> Round<'a, 'b> {
             self.bank.lots.note_ends(serial, self.lot.number, self.ended);
         }
         self.bank.lots.keep(&self.lot);
-        for (&(_, client), replies) in self.trip.clients.iter().zip(self.replies) {
+        for (client, replies) in self.trip.clients().zip(self.replies) {
             if let Client::Batch(answers) = client {
                 answers.send(replies);
             }

@@ -132,23 +132,11 @@ impl History {
         self.spans.claim_many(spans.map(|span| (time_of(&span[span.len() - 1].0), span[0].0.number)));
     }
 
-    /// A return asks about all its parts, which share a key, and a payroll about each row.
+    /// A return asks about a hundred parts, and a payroll about each row.
     fn key_of(&self, id: &str, account: u64, is_debit: bool) -> Key {
         let may_be_row = || id.len().checked_sub(17).is_some_and(|slash| id.as_bytes()[slash] == b'/');
-        let root = returns::root_of(id).filter(|_| is_debit);
-        let key = self.shelf.key(if is_debit { DEBIT } else { CREDIT }, account, root.unwrap_or(id));
-        key.direct_if(root.is_some() || is_debit && may_be_row())
-    }
-
-    pub(super) fn paged_returns<'a>(
-        &'a self,
-        root: &'a str,
-        account: u64,
-    ) -> impl Iterator<Item = String> + use<'a> {
-        self.shelf.find(self.key_of(root, account, true), 0, move |row| {
-            let line = (Head::of(row).account == account).then(|| Seen::of(row))?;
-            line.id.filter(|id| id.starts_with(root)).map(str::to_owned)
-        })
+        let key = self.shelf.key(if is_debit { DEBIT } else { CREDIT }, account, id);
+        key.direct_if(is_debit && (id.starts_with(returns::PREFIX) || may_be_row()))
     }
 
     /// No earlier line on the shelf has this time, or a later one.
