@@ -376,7 +376,7 @@ impl Feed {
         let (mut shown, mut last) = (Vec::new(), start);
         for number in (start + 1..=self.tip.last).take(page_rows(limit)) {
             last = number;
-            if !show(number, following.next().expect("rows have no gaps"), &mut shown) {
+            if !show(number, following.next().expect("rows have no gaps"), &mut shown) || is_spent() {
                 break;
             }
         }

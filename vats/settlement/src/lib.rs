@@ -85,7 +85,7 @@ impl<Row, Cursor> Page<Row, Cursor> {
         Self::within(entries, limit, |_| true, row)
     }
 
-    /// Also ends after the entry that leaves no room.
+    /// Also ends after the entry that leaves no room. Any page ends once its crank is spent.
     fn within<V>(
         entries: impl Iterator<Item = (Cursor, V)>,
         limit: Option<usize>,
@@ -98,7 +98,7 @@ impl<Row, Cursor> Page<Row, Cursor> {
             let has_room = leaves_room(&value);
             page.rows.extend(row(&cursor, value));
             page.next = Some(cursor);
-            if !has_room {
+            if !has_room || is_spent() {
                 break;
             }
         }

@@ -29,17 +29,21 @@ const HEADER_BYTES: usize = 17;
 const NOTES: u8 = 1;
 const MEMOS: u8 = 2;
 
-/// A row, and a place in it.
-struct Open<Row>(Row, Entries);
+/// A row, and a place in it. A crank reads each once, in whatever order it needs their tries.
+struct Open(Rc<Bytes>, Entries);
 
 /// A row that is read when a try first needs it.
-struct Lazy(Option<Open<Bytes>>);
+struct Lazy(Option<Open>);
 
 impl Lazy {
     #[inline(always)]
+    fn open(&mut self, rows: &Map<u64, Bytes>, first: u64) -> &mut Open {
+        self.0.get_or_insert_with(|| Open(rows.shared(&first).unwrap_or_default(), Entries::from(0)))
+    }
+
+    #[inline(always)]
     fn entry(&mut self, rows: &Map<u64, Bytes>, first: u64, nth: usize) -> &[u8] {
-        let Open(row, entries) =
-            self.0.get_or_insert_with(|| Open(rows.get(&first).unwrap_or_default(), Entries::from(0)));
+        let Open(row, entries) = self.open(rows, first);
         entries.find(row, nth).map_or(&[], |entry| &row[entry])
     }
 }
@@ -48,8 +52,8 @@ impl Lazy {
 pub(super) struct Batch {
     first: u64,
     origin: Origin,
-    terms: Open<Rc<Bytes>>,
-    ends: Open<Bytes>,
+    terms: Lazy,
+    ends: Open,
     has_notes: bool,
     notes: Lazy,
     memos: Lazy,
@@ -62,6 +66,14 @@ pub(super) enum Change<'a> {
 }
 
 impl Batch {
+    fn open(first: u64, ends: Rc<Bytes>) -> Self {
+        let mut header = Reader::new(&ends, 0..HEADER_BYTES);
+        let origin = Origin { begun: header.word(), submitted: Time(header.word()) };
+        let has_notes = header.byte() & NOTES != 0;
+        let ends = Open(ends, Entries::from(HEADER_BYTES));
+        Self { first, origin, terms: Lazy(None), ends, has_notes, notes: Lazy(None), memos: Lazy(None) }
+    }
+
     pub fn covers(&mut self, number: u64) -> bool {
         let nth = number.wrapping_sub(self.first);
         nth < runs::BLOCK && self.ends.1.find(&self.ends.0, nth as usize).is_some()
@@ -85,23 +97,14 @@ impl Batch {
 impl Tries {
     pub fn batch_covering(&self, number: u64) -> Option<Batch> {
         let first = runs::start_of(&self.starts, number)?;
-        let mut batch = self.open(first, self.ends.get(&first)?);
+        let mut batch = Batch::open(first, self.ends.shared(&first)?);
         batch.covers(number).then_some(batch)
     }
 
     /// In order, beginning with any that may cover this number.
     pub fn batches_from(&self, number: u64) -> impl Iterator<Item = Batch> + use<'_> {
         let first = runs::start_of(&self.starts, number).unwrap_or(number);
-        self.ends.iter_from(&first).map(|(first, ends)| self.open(first, ends))
-    }
-
-    fn open(&self, first: u64, ends: Bytes) -> Batch {
-        let mut header = Reader::new(&ends, 0..HEADER_BYTES);
-        let origin = Origin { begun: header.word(), submitted: Time(header.word()) };
-        let has_notes = header.byte() & NOTES != 0;
-        let terms = Rc::new(self.terms.get(&first).expect("a batch has its terms"));
-        let (terms, ends) = (Open(terms, Entries::from(0)), Open(ends, Entries::from(HEADER_BYTES)));
-        Batch { first, origin, terms, ends, has_notes, notes: Lazy(None), memos: Lazy(None) }
+        self.ends.iter_from(&first).map(|(first, ends)| Batch::open(first, Rc::new(ends)))
     }
 
     /// For a try that it [has](Batch::has).
@@ -113,6 +116,7 @@ impl Tries {
         let note =
             if *has_notes && is_unfinished(ends) { notes.entry(&self.notes, *first, nth) } else { &[] };
         let memos = if has_memos(ends) { memos.entry(&self.memos, *first, nth) } else { &[] };
+        let terms = terms.open(&self.terms, *first);
         let entry = terms.1.find(&terms.0, nth).expect("each row has every try");
         Try::from_entries((&terms.0, entry), ends, (note, memos), (*first, *origin))
     }
@@ -157,7 +161,7 @@ impl Tries {
 
     /// The changes are in order. A try that no longer fits, as when its link has no room for its memos, is *spilled*: it is kept apart from now on.
     pub fn change_batch<'a>(&mut self, first: u64, changes: impl Iterator<Item = (u64, Change<'a>)>) {
-        let Some(old) = self.ends.get(&first) else {
+        let Some(old) = self.ends.shared(&first) else {
             return changes.for_each(|(number, change)| self.change_apart(number, change));
         };
         let mut header = Reader::new(&old, 0..HEADER_BYTES);

@@ -120,18 +120,23 @@ impl Escrow {
                 || attempt.reason().is_some_and(|it| was_refunded(it)))
     }
 
-    /// Whether it only repeats a settlement here that has the same outcome, and differs in `id_per_payer`.
+    /// The other try here that has its ID and its first payer, and differs in `id_per_payer`.
     #[cold]
-    pub(super) fn has_twin(&self, number: u64, attempt: &Try, outcome: Outcome) -> bool {
-        let legs = sorted(attempt.postings());
-        let Some((_, account, Label::Connected(ledger))) = legs.first().cloned() else { return false };
+    pub(super) fn twin_of(&self, number: u64, attempt: &Try) -> Option<Kept> {
+        let Some((_, account, Label::Connected(ledger))) = sorted(attempt.postings()).into_iter().next()
+        else {
+            return None;
+        };
         let payer = (!attempt.id_per_payer).then_some(Side { ledger, account });
-        let twin = self
-            .numbers
-            .get(&attempt.id.key_of(payer.as_ref(), self.counts.salt))
-            .filter(|twin| *twin != number);
-        twin.and_then(|twin| self.look_up(twin))
-            .is_some_and(|twin| twin.status.outcome == outcome && sorted(twin.legs) == legs)
+        let twin = self.numbers.get(&attempt.id.key_of(payer.as_ref(), self.counts.salt));
+        self.look_up(twin.filter(|twin| *twin != number)?)
+    }
+
+    /// Whether it only repeats such a one, which has the same outcome.
+    pub(super) fn has_twin(&self, number: u64, attempt: &Try, outcome: Outcome) -> bool {
+        self.twin_of(number, attempt).is_some_and(|twin| {
+            twin.status.outcome == outcome && sorted(twin.legs) == sorted(attempt.postings())
+        })
     }
 
     pub(super) fn list_settlements(
@@ -139,8 +144,13 @@ impl Escrow {
         after: Option<Cursor>,
         limit: Option<usize>,
     ) -> Page<Status, Cursor> {
+        let mut through = self.counts.admitted;
         let (earlier, numbered) = match after {
             Some(Cursor::Number(number)) => (None, number),
+            Some(Cursor::Text(text)) if let Some((number, last)) = read_span(&text) => {
+                through = last;
+                (None, number)
+            }
             Some(Cursor::Text(id)) => (Some(self.earlier.settlements.iter_after(Some(&id))), EARLIER),
             None => (Some(self.earlier.settlements.iter()), EARLIER),
         };
@@ -160,15 +170,29 @@ impl Escrow {
                 .map(|(number, record)| self.show_record(number, record.with_progress(progress(number))));
             record.or_else(|| tries.next().map(|(number, attempt)| self.show_try(number, &attempt)))
         });
-        let numbered = numbered.map(|kept| (Cursor::Number(kept.number), Some(kept)));
+        let numbered = numbered
+            .take_while(|kept| kept.number <= through)
+            .map(|kept| (Cursor::Text(format!("{}{THROUGH}{through}", kept.number)), Some(kept)));
         page_of(earlier.chain(numbered), limit)
     }
 
-    pub(super) fn list_unfinished(&self, after: Option<u64>, limit: Option<usize>) -> Page<Status, u64> {
-        let open = self.open.from(after.map_or(0, |after| after.saturating_add(1)));
-        let mut near = Near::default();
+    pub(super) fn list_unfinished(
+        &self,
+        after: Option<u64>,
+        limit: Option<usize>,
+        through: Option<u64>,
+    ) -> Page<Status, u64> {
+        let (open, mut near) = (self.open.between(after, through), Near::default());
         page_of(open.map(|number| (number, self.look_up_near(number, &mut near))), limit)
     }
+}
+
+/// A cursor of `settlements` has the last try that it has passed, this, and the last try when its listing began.
+const THROUGH: &str = "~through~";
+
+fn read_span(cursor: &str) -> Option<(u64, u64)> {
+    let (after, through) = cursor.split_once(THROUGH)?;
+    after.parse().ok().zip(through.parse().ok())
 }
 
 fn page_of<C>(rows: impl Iterator<Item = (C, Option<Kept>)>, limit: Option<usize>) -> Page<Status, C> {

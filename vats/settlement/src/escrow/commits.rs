@@ -32,13 +32,17 @@ fn put_commit<'a>(
 }
 
 impl Escrow {
-    pub(super) fn pack_commits(&self, after: Option<&Cursor>) -> Result<Packed> {
+    pub(super) fn pack_commits(&self, after: Option<&Cursor>, most: Option<usize>) -> Result<Packed> {
         let (feed, mut near, mut found) = (&self.outcomes.feed, Near::default(), Vec::with_capacity(1));
         let start = feed.start(&self.outcomes, after)?;
         let (mut rows, mut last, mut weight) = (Vec::new(), start, 0);
         let mut outcomes = self.outcomes.from(start + 1);
-        while last < feed.last() && Packed::has_room(&rows, weight) {
+        let end = feed.last().min(start.saturating_add(most.map_or(u64::MAX, |most| most.max(1) as u64)));
+        while last < end && Packed::has_room(&rows, weight) {
             let (settlement, _) = outcomes.next().expect("rows have no gaps");
+            if last > start && !near.covers(settlement) && is_spent() {
+                break;
+            }
             last += 1;
             found.clear();
             if !self.tries.read(settlement, &mut near, &mut found) {

@@ -30,7 +30,7 @@ pub(super) enum Task {
     Pay(Step),
     /// Notes that this file is done.
     Shelve(String),
-    /// Frees this ledger's unbacked holds, from this try on.
+    /// As `SweepThrough`, up to the last try that there is now. Earlier versions began it.
     #[serde(rename = "Sweep")]
     Sweep(String, u64),
     /// Takes up the `when` of a deal whose restored ledgers have confirmed their holds.
@@ -66,6 +66,9 @@ pub(super) enum Task {
     /// The same, for what only this ledger has, after this try.
     #[serde(rename = "LogPruned")]
     LogPruned(String, u64),
+    /// Frees this ledger's unbacked holds, after one try and up to another.
+    #[serde(rename = "SweepThrough")]
+    SweepThrough(String, u64, u64),
 }
 
 /// Only the kernel ever holds it.
@@ -98,7 +101,12 @@ impl Task {
             Self::Meet(ledger) => return super::connections::meet(this, &ledger).await,
             Self::Pay(step) => return step.take(this).await,
             Self::Shelve(id) => return this.update(|escrow| escrow.note_file_done(&id)),
-            Self::Sweep(ledger, from) => return this.update(|escrow| escrow.sweep(this, &ledger, from)),
+            Self::Sweep(ledger, from) => {
+                return this.update(|it| it.sweep(this, &ledger, from.saturating_sub(1), it.counts.admitted));
+            }
+            Self::SweepThrough(ledger, after, last) => {
+                return this.update(|it| it.sweep(this, &ledger, after, last));
+            }
             Self::GoOnFunded(number) => return this.update(|escrow| escrow.go_on_funded(number)),
             Self::Survey => return this.update(Escrow::survey_slice),
             Self::SendRefunds(ledger, from) => {

@@ -3,6 +3,8 @@
 //! A vat can wait only in a call. A *flight* is such a call: it has some messages that await answers, and the timeouts of
 //! their tries, and no other state. A lone settlement's own call is its flight, so that it costs no crank of any other.
 
+use std::collections::BTreeSet;
+
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::escrow::Failure;
 
@@ -11,7 +13,7 @@ use super::{
     attempt::{Event, Stage, vetted},
     courier::{Courier, Task},
     lone::Lone,
-    manifest::{Manifest, Message, Timeout},
+    manifest::{HEARD, Manifest, Message, Timeout},
     round::{InHand, Round, find},
     settle::Next,
 };
@@ -131,10 +133,9 @@ impl Aloft {
     /// For a round whose tries have no flight yet.
     pub fn of(round: &Round, sent: Vec<Sent>) -> Self {
         Self {
-            earlier: Vec::new(),
-            ids: Vec::new(),
             sent,
             timeouts: round.iter().filter_map(|it| Some((it.number, it.attempt.deadline()?))).collect(),
+            ..Self::default()
         }
     }
 
@@ -181,7 +182,7 @@ impl Aloft {
 #[cold]
 fn waive_votes(round: &mut Round, awaited: &mut Vec<Sent>) {
     let votes = awaited.iter().filter(|(message, _)| message.is_vote);
-    let mut votes = std::collections::BTreeSet::from_iter(votes.map(|(message, _)| message.parts[0]));
+    let mut votes = BTreeSet::from_iter(votes.map(|(message, _)| message.parts[0]));
     for InHand { number, attempt } in round {
         if attempt.waives_votes(|part| votes.contains(&(*number, part))) {
             for part in 0..attempt.parts().len() {
@@ -195,21 +196,25 @@ fn waive_votes(round: &mut Round, awaited: &mut Vec<Sent>) {
 }
 
 impl Escrow {
-    /// Reads the answers that have come, and acts on them and on the timeouts. The tries in `also` are taken up too.
+    /// Reads the answers that have come, and acts on them and on the timeouts. The tries in `also` are taken up too. With
+    /// none such it takes only a slice, and gives the rest a flight of their own.
     fn read_answers(&mut self, this: Ref<Self>, flight: &Flight, mut also: Vec<u64>) -> (Round, Aloft) {
         let Manifest { history, messages, mut timeouts } = Manifest::unpack(&flight.manifest);
         if history != incarnation() {
             return (self.take_up(also), Aloft::default());
         }
         let (mut earlier, mut answered) = (Vec::new(), Vec::with_capacity(messages.len()));
-        for (message, &answer) in messages.into_iter().zip(&flight.answers) {
-            match answer.settled() {
+        let (is_sliced, mut declined) = (also.is_empty(), BTreeSet::new());
+        for (message, &promise) in messages.into_iter().zip(&flight.answers) {
+            match promise.settled() {
                 Some(answer) => {
                     also.extend(message.parts.iter().map(|(number, _)| number));
                     let answer = wire::read_answer(answer, message.parts.len());
-                    answered.push((message, answer));
+                    let places = answer.iter().flat_map(|(objections, _)| objections).map(|it| it.0 as usize);
+                    declined.extend(places.filter_map(|place| Some(message.parts.get(place)?.0)));
+                    answered.push(((message, promise), answer));
                 }
-                None => earlier.push((message, answer)),
+                None => earlier.push((message, promise)),
             }
         }
         let (now, is_last) = (Moment::now(), earlier.is_empty());
@@ -218,13 +223,27 @@ impl Escrow {
         if also.len() > 4 {
             vatkeep_sdk::declare_items(also.len() / 2);
         }
-        let mut round = self.take_up(also);
+        let (mut round, rest) = match is_sliced {
+            true => self.take_up_slice(also, |number| declined.contains(&number)),
+            false => (self.take_up(also), None),
+        };
+        let is_left = |number: u64| rest.is_some_and(|first| number >= first);
         // A message may have expired with its tries' time, which another flight keeps.
         if timeouts.iter().any(|(_, due)| now > *due) || answered.iter().any(|(_, answer)| answer.is_err()) {
             self.advance(&mut round);
         }
-        for (message, answer) in answered {
+        let mut unheard = Vec::new();
+        for ((mut message, promise), answer) in answered {
             self.hear(this, &mut round, &message, answer, &mut earlier);
+            if rest.is_some() && message.parts.iter().any(|(number, _)| is_left(*number)) {
+                message.parts.iter_mut().filter(|it| !is_left(it.0)).for_each(|it| it.0 = HEARD);
+                unheard.push((message, promise));
+            }
+        }
+        if rest.is_some() {
+            let left =
+                timeouts.extract_if(.., |(number, due)| is_left(*number) && is_checked(*due)).collect();
+            Courier::spawn(this, Task::Carry(Flight::new(unheard, left, false, false)));
         }
         if earlier.iter().any(|(message, _)| message.is_vote) {
             waive_votes(&mut round, &mut earlier);
@@ -330,7 +349,11 @@ impl Escrow {
 
     fn ids_of(&self, sent: &[Sent]) -> Vec<String> {
         let numbers = sent.iter().flat_map(|(message, _)| &message.parts).map(|(number, _)| *number);
-        self.take_up(numbers.collect()).into_iter().map(|it| it.attempt.id.into()).collect()
+        self.take_up_slice(numbers.collect(), |_| false)
+            .0
+            .into_iter()
+            .map(|it| it.attempt.id.into())
+            .collect()
     }
 
     /// As `land`, for the call of a lone settlement's client.

@@ -19,7 +19,7 @@ use crate::{
     resync::weight,
 };
 
-/// How much later a settlement that has yet to finish is looked at again.
+/// How much later a settlement from before version 0.6 is looked at again, if it has yet to finish. A try is [spared](super::spared).
 const RESPITE: Duration = Duration::from_secs(1);
 /// So many legs are forgotten in a crank. One that has a row of its own counts for more.
 const SLICE_LEGS: usize = 16 * SLICE_ROWS;
@@ -31,8 +31,17 @@ struct Slice {
     gone: Round,
     near: Near,
     load: usize,
+    is_spent: bool,
     /// Whether each ledger may need a book.
     books: BTreeMap<String, bool>,
+}
+
+impl Slice {
+    /// It has room for at least one.
+    fn has_room(&mut self, legs: usize) -> bool {
+        self.is_spent = self.is_spent || self.load > 0 && is_spent();
+        self.load < legs && !self.is_spent
+    }
 }
 
 impl Escrow {
@@ -57,15 +66,22 @@ impl Escrow {
             return true;
         }
         let (horizon, mut slice) = (self.retention.horizon(&mut self.clocks), Slice::default());
-        let due = self.outcomes.exported.iter().map_while(|(key, ())| (key.0 <= horizon).then_some(key));
-        for key @ (_, number) in Vec::from_iter(due.take(SLICE_LEGS / (2 * APART_WEIGHT))) {
-            if slice.load < SLICE_LEGS {
-                self.outcomes.exported.remove(&key);
-                self.consider(number, horizon, &mut slice);
-            }
+        let mut last = None;
+        while slice.has_room(SLICE_LEGS)
+            && let Some((key, ())) = self.outcomes.exported.iter_after(last.as_ref()).next()
+            && key.0 <= horizon
+        {
+            self.outcomes.exported.remove(last.insert(key));
+            self.consider(key.1, horizon, &mut slice);
+        }
+        while slice.has_room(SLICE_LEGS)
+            && let Some(key) = self.spared.next_for_books(|ledger| !self.may_need_book(ledger))
+        {
+            self.spared.for_books.remove(&key);
+            self.consider(key.1, horizon, &mut slice);
         }
         let mut last = None;
-        while slice.load < SLICE_LEGS
+        while slice.has_room(SLICE_LEGS)
             && let Some((key, run)) = self.outcomes.exported_runs.iter_after(last.as_ref()).next()
             && key.0 <= horizon
         {
@@ -73,47 +89,54 @@ impl Escrow {
             let numbers = unpack_numbers(&run);
             vatkeep_sdk::declare_items(numbers.len());
             for number in numbers {
-                match slice.load < 2 * SLICE_LEGS {
+                match slice.has_room(2 * SLICE_LEGS) {
                     true => self.consider(number, horizon, &mut slice),
                     false => self.outcomes.exported.insert(&(key.0, number), &()),
                 }
             }
         }
+        let is_done = slice.has_room(SLICE_LEGS);
         self.delete(&mut slice.gone, horizon);
-        let is_due = |(key, ()): ((Time, u64), ())| key.0 <= horizon;
-        slice.load < SLICE_LEGS
-            && !self.outcomes.exported.iter().next().is_some_and(is_due)
-            && self.files.forget_one(horizon)
+        is_done && self.files.forget_one(horizon)
     }
 
     /// Adds a settlement that is due to the slice, or has it looked at again.
     fn consider(&mut self, number: u64, horizon: Time, slice: &mut Slice) {
-        let Slice { gone, near, load, books } = slice;
+        let Slice { gone, near, load, books, .. } = slice;
         let count = gone.len();
-        let may_go = if self.tries.read(number, near, gone) {
-            let attempt = &gone[count].attempt;
-            let own = weight(attempt.leg_count as usize, attempt.stored_bytes).max(2);
-            *load += if attempt.home == Home::Apart { APART_WEIGHT * own } else { own };
-            let ledgers = (0..attempt.parts().len()).map(|part| attempt.ledger(part));
-            let may_need_book = |ledger: &str| match books.get(ledger) {
-                Some(known) => *known,
-                None => *books.entry(ledger.to_owned()).or_insert(self.may_need_book(ledger)),
-            };
-            attempt.is_finished() && !ledgers.chain(attempt.witness()).any(may_need_book)
-        } else {
-            let Kept { status: Status { id, outcome, applied, payer, .. }, legs, bytes, is_finished, .. } =
-                self.look_up(number).expect("a settlement is kept until now");
-            *load += APART_WEIGHT * weight(legs.len(), bytes).max(2);
-            if is_finished {
-                self.forget_record(number);
-                self.forget_id(number, (&Id::of(&id), payer), (outcome, applied), horizon);
-            }
-            is_finished
+        if !self.tries.read(number, near, gone) {
+            *load += self.consider_record(number, horizon);
+            return;
+        }
+        let attempt = &gone[count].attempt;
+        let own = weight(attempt.leg_count as usize, attempt.stored_bytes).max(2);
+        *load += if attempt.home == Home::Apart { APART_WEIGHT * own } else { own };
+        let ledgers = (0..attempt.parts().len()).map(|part| attempt.ledger(part));
+        let may_need_book = |ledger: &&str| match books.get(*ledger) {
+            Some(known) => *known,
+            None => *books.entry(ledger.to_string()).or_insert(self.may_need_book(ledger)),
         };
-        if !may_go {
-            gone.truncate(count);
+        if !attempt.is_finished() {
+            self.spared.await_finish(number);
+        } else if let Some(ledger) = ledgers.chain(attempt.witness()).find(may_need_book) {
+            self.spared.for_books.insert(&(ledger.to_owned(), number), &());
+        } else {
+            return;
+        }
+        gone.truncate(count);
+    }
+
+    /// The same for one from before version 0.6. Returns its weight.
+    fn consider_record(&mut self, number: u64, horizon: Time) -> usize {
+        let Kept { status: Status { id, outcome, applied, payer, .. }, legs, bytes, is_finished, .. } =
+            self.look_up(number).expect("a settlement is kept until now");
+        if is_finished {
+            self.forget_record(number);
+            self.forget_id(number, (&Id::of(&id), payer), (outcome, applied), horizon);
+        } else {
             self.outcomes.exported.insert(&(horizon + RESPITE, number), &());
         }
+        APART_WEIGHT * weight(legs.len(), bytes).max(2)
     }
 
     fn delete(&mut self, gone: &mut Round, horizon: Time) {

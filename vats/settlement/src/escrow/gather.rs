@@ -126,11 +126,15 @@ impl Load {
 
     /// Returns false if it does not fit.
     pub fn add(&mut self, escrow: &Escrow, number: u64) -> bool {
+        if self.weight.legs > 0 && is_spent() {
+            return false;
+        }
         let count = self.round.len();
         let next = escrow.add_open(number, &mut self.near, &mut self.round);
         let fits = self.weight.add(next);
-        if !fits {
-            self.round.truncate(count);
+        match next {
+            Some(attempt) if fits => escrow.read_ahead(number, attempt, false),
+            _ => self.round.truncate(count),
         }
         fits
     }

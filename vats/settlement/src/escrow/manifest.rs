@@ -8,6 +8,9 @@ use crate::packing::{Reader, put_bytes, put_count, put_number, put_step, unpack}
 /// Version 0.7 packed it as it is derived, and so began with its history, which is never zero.
 const TERSE: u8 = 0;
 
+/// In place of a try's number, for an item whose answer an earlier crank has acted on. No try has it.
+pub(super) const HEARD: u64 = 0;
+
 #[derive(Deserialize)]
 pub(super) struct Message {
     pub ledger: String,

@@ -41,6 +41,7 @@ mod routes;
 mod row;
 mod seal;
 mod settle;
+mod spared;
 mod suspects;
 mod tellers;
 mod terms;
@@ -74,6 +75,7 @@ use recovery::{Act, BookIndex, Restoration};
 pub use recovery::{CONDITIONS_GRANT, EscrowAgent, EscrowAgentCalls};
 use replies::Clients;
 use routes::Splits;
+use spared::Spared;
 use suspects::Suspects;
 pub use tellers::Teller;
 pub use terms::{Doubt, Label, Leg, LegResolution, Outcome, Settlement, Status, WaitUntil};
@@ -175,6 +177,9 @@ pub struct Escrow {
     #[section]
     #[serde(default, rename = "suspects", skip_serializing_if = "Suspects::is_empty")]
     suspects: Suspects,
+    #[section]
+    #[serde(default, rename = "last_spared", skip_serializing_if = "Spared::is_unused")]
+    spared: Spared,
 }
 
 /// Every crank reads and writes the root, so its numbers are packed.
@@ -228,6 +233,7 @@ impl Escrow {
             splits: Splits::default(),
             witnesses: Witnessing::default(),
             suspects: Suspects::default(),
+            spared: Spared::default(),
         });
         this.update(|escrow| {
             escrow.witnesses.skip_upgrades();
@@ -402,6 +408,19 @@ impl Escrow {
         self.check_has_log().map(|()| names.iter().map(|it| self.homes(it).unwrap_or_default()).collect())
     }
 
+    /// For that vat. Whether each name has been disconnected, even if it had never been connected.
+    pub fn disconnected(&self, names: Vec<String>) -> Result<Vec<bool>> {
+        ensure!(names.len() <= 1000, "name at most 1000 ledgers in one call");
+        names.iter().try_for_each(|name| crate::check_name(name, "a ledger's"))?;
+        self.check_has_log().map(|()| names.iter().map(|name| self.is_disconnected(name)).collect())
+    }
+
+    /// For that vat. Whether a settlement that it does not know may be one that it has pruned.
+    pub fn may_have_forgotten(&self, id: String) -> bool {
+        let id = Id::of(&id);
+        self.retention.may_have_forgotten(id.date().or_else(|| id.date_as_request()))
+    }
+
     /// What ledgers' statements call this escrow.
     pub fn name(&self) -> String {
         self.name.clone()
@@ -511,9 +530,9 @@ impl Escrow {
         self.party().update(Party::unfollow);
     }
 
-    /// For the vat beside it. The [commits] among the next outcomes.
-    pub fn packed_commits(&self, after: Option<Cursor>) -> Result<crate::Packed> {
-        self.pack_commits(after.as_ref())
+    /// For the vat beside it. The [commits] among the next outcomes, of which it looks at the `most`.
+    pub fn packed_commits(&self, after: Option<Cursor>, most: Option<usize>) -> Result<crate::Packed> {
+        self.pack_commits(after.as_ref(), most)
     }
 
     /// For that vat, if it runs version 0.7. As `outcomes`, each with its `attempt`, and each leg at the ledger that has its account.
@@ -535,11 +554,16 @@ impl Escrow {
     }
 
     /// For that vat. The payments from a ledger's accounts, under IDs of their own, that have yet to end.
-    pub fn unended(&self, ledger: String, after: Option<u64>) -> Page<crate::wire::Unended, u64> {
-        self.list_unended(&ledger, after)
+    pub fn unended(
+        &self,
+        ledger: String,
+        after: Option<u64>,
+        through: Option<u64>,
+    ) -> Page<crate::wire::Unended, u64> {
+        self.list_unended(&ledger, after, through)
     }
 
-    /// For that vat. Every later try has a higher number, in any history.
+    /// Every later try has a higher number, in any history.
     pub fn last_try(&self) -> u64 {
         self.counts.admitted
     }
@@ -666,9 +690,14 @@ impl Escrow {
         self.list_settlements(after, limit)
     }
 
-    /// Those that are undecided, or whose end some ledger has yet to confirm.
-    pub fn unfinished(&self, after: Option<u64>, limit: Option<usize>) -> Page<Status, u64> {
-        self.list_unfinished(after, limit)
+    /// Those that are undecided, or whose end some ledger has yet to confirm. It ends at `through`, which is a `last_try`.
+    pub fn unfinished(
+        &self,
+        after: Option<u64>,
+        limit: Option<usize>,
+        through: Option<u64>,
+    ) -> Page<Status, u64> {
+        self.list_unfinished(after, limit, through)
     }
 
     /// Each outcome once, with its legs, in the order in which they were decided.

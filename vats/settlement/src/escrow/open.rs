@@ -2,7 +2,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::Escrow;
+use super::{Escrow, attempt::Try, tries::Near};
 use crate::{Page, SLICE_ROWS, Side, wire::Unended};
 
 #[record(packed)]
@@ -64,20 +64,45 @@ impl OpenTries {
         };
         words.flat_map(numbers).filter(move |number| *number >= from)
     }
+
+    /// With no end, a loop over many cranks would chase the tries that begin meanwhile.
+    pub fn between(&self, after: Option<u64>, through: Option<u64>) -> impl Iterator<Item = u64> {
+        let numbers = self.from(after.map_or(0, |after| after.saturating_add(1)));
+        numbers.take_while(move |number| through.is_none_or(|last| *number <= last))
+    }
 }
 
 impl Escrow {
-    pub(super) fn list_unended(&self, ledger: &str, after: Option<u64>) -> Page<Unended, u64> {
-        let open = self.open.from(after.map_or(0, |after| after.saturating_add(1)));
-        Page::of(open.map(|number| (number, ())), Some(SLICE_ROWS), |&number, ()| {
-            let attempt = self.attempt(number).filter(|it| it.leg_count == 2)?;
-            let account = attempt.payer().filter(|it| it.ledger == ledger)?.account;
-            let mut parts = attempt.terms.parts.iter();
-            let (part, credit) =
-                parts.find_map(|part| Some((part, part.moves.iter().find(|it| it.amount > 0)?)))?;
-            let payee = Side { ledger: part.name().clone(), account: credit.account };
-            let (id, reference) = (attempt.id.to_string(), attempt.terms.reference.clone());
-            Some(Unended { id, account, payee, amount: credit.amount, reference })
-        })
+    /// A page passes over as many of other ledgers' tries as a crank can, so a listing with no end still outruns new ones.
+    pub(super) fn list_unended(
+        &self,
+        ledger: &str,
+        after: Option<u64>,
+        through: Option<u64>,
+    ) -> Page<Unended, u64> {
+        let (mut page, mut near) = (Page { rows: Vec::new(), next: None, more: None }, Near::default());
+        let mut open = self.open.between(after, through).peekable();
+        for number in open.by_ref().sliced() {
+            page.rows.extend(self.tries.get(number, &mut near).and_then(|it| it.as_unended(ledger)));
+            page.next = Some(number);
+            if page.rows.len() >= SLICE_ROWS {
+                break;
+            }
+        }
+        page.next.take_if(|_| open.peek().is_none());
+        page
+    }
+}
+
+impl Try {
+    /// If it is a payment from one of that ledger's accounts, under an ID of its own.
+    fn as_unended(&self, ledger: &str) -> Option<Unended> {
+        let account = self.payer().filter(|it| self.leg_count == 2 && it.ledger == ledger)?.account;
+        let mut parts = self.terms.parts.iter();
+        let (part, credit) =
+            parts.find_map(|part| Some((part, part.moves.iter().find(|it| it.amount > 0)?)))?;
+        let payee = Side { ledger: part.name().clone(), account: credit.account };
+        let (id, reference) = (self.id.to_string(), self.terms.reference.clone());
+        Some(Unended { id, account, payee, amount: credit.amount, reference })
     }
 }

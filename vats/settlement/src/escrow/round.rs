@@ -5,6 +5,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Courier, Escrow, Outcome, Status, Task,
     attempt::{Event, Head, Terms, Try},
+    manifest::HEARD,
     replies::{Outbox, Reply},
     tries::{Home, Near},
 };
@@ -34,6 +35,34 @@ impl Escrow {
         let (mut round, mut near) = (Round::with_capacity(numbers.len()), Near::default());
         numbers.into_iter().for_each(|number| _ = self.add_open(number, &mut near, &mut round));
         round
+    }
+
+    /// As `take_up`, until the crank is spent. Also returns the first number that it has left out.
+    pub(super) fn take_up_slice(
+        &self,
+        mut numbers: Vec<u64>,
+        is_declined: impl Fn(u64) -> bool,
+    ) -> (Round, Option<u64>) {
+        numbers.sort();
+        numbers.dedup();
+        let (mut round, mut near) = (Round::with_capacity(numbers.len()), Near::default());
+        let mut has_begun = false;
+        let rest = numbers.into_iter().find(|&number| {
+            let is_full = std::mem::replace(&mut has_begun, number != HEARD) && is_spent();
+            if !is_full && let Some(attempt) = self.add_open(number, &mut near, &mut round) {
+                self.read_ahead(number, attempt, is_declined(number));
+            }
+            is_full
+        });
+        (round, rest)
+    }
+
+    /// Reads now what `announce` may, so that a slice counts it. That cannot stop halfway, and reads no batch again.
+    #[inline]
+    pub(super) fn read_ahead(&self, number: u64, attempt: &Try, is_declined: bool) {
+        if (is_declined || attempt.reason().is_some()) && attempt.outcome() == Outcome::Pending {
+            self.twin_of(number, attempt);
+        }
     }
 
     pub(super) fn in_hand(&self, number: u64) -> Option<InHand> {
@@ -97,15 +126,27 @@ impl Escrow {
         number: u64,
         change: impl FnOnce(&mut Try) -> R,
     ) -> Option<R> {
-        let mut round = vec![self.in_hand(number)?];
-        if self.lacks_witness(&round[0].attempt) {
-            self.require_witness(&mut round[0].attempt, false);
+        let (mut change, mut result) = (Some(change), None);
+        self.revise_all(this, vec![self.in_hand(number)?], |attempt| {
+            result = change.take().map(|it| it(attempt))
+        });
+        result
+    }
+
+    /// The same for many, which writes each of their batches once.
+    pub(super) fn revise_all(&mut self, this: Ref<Self>, mut round: Round, mut change: impl FnMut(&mut Try)) {
+        if round.is_empty() {
+            return;
         }
-        let result = round[0].attempt.timing(Moment::now(), change);
+        for InHand { attempt, .. } in &mut round {
+            if self.lacks_witness(attempt) {
+                self.require_witness(attempt, false);
+            }
+            attempt.timing(Moment::now(), &mut change);
+        }
         self.advance(&mut round);
         self.gather(this, &round);
         self.put_down(&mut round);
-        Some(result)
     }
 
     /// Lists the outcomes that are new.
@@ -160,6 +201,9 @@ impl Escrow {
                 finished.push(*number);
                 self.recovery.note_finished(*number);
                 self.suspects.remove(*number);
+                if self.spared.note_finished(*number) {
+                    self.outcomes.exported.insert(&(Time(0), *number), &());
+                }
             }
         }
         self.replies.send(&mut outbox);

@@ -3,6 +3,8 @@
 //! Those that begin in one crank share the rows of a [batch](super::batch), whatever then becomes of each. A try is kept *apart*, in a
 //! row of its own, if it has too little company, is a deal, is long, or has memos that its link had no room for.
 
+use std::ops::Range;
+
 use vatkeep_sdk::prelude::*;
 
 use super::{
@@ -11,7 +13,10 @@ use super::{
     round::InHand,
     row::{Origin, is_unfinished},
 };
-use crate::{layout::is_apart, runs::are_in_one_block};
+use crate::{
+    layout::is_apart,
+    runs::{BLOCK, are_in_one_block},
+};
 
 /// A batch takes as many look-ups as so many rows of their own.
 const LEAST_BATCH: usize = 4;
@@ -28,9 +33,16 @@ pub(super) enum Home {
     Batch(u64),
 }
 
-/// The batch that was last read, for the tries that follow. It lacks whatever has been written since.
+/// A place in the batch that was last read, so that the tries which follow take no search. It lacks whatever has been written since.
 #[derive(Default)]
 pub(super) struct Near(Option<Batch>);
+
+impl Near {
+    /// If so, that try is likely to cost no read.
+    pub fn covers(&mut self, number: u64) -> bool {
+        self.0.as_mut().is_some_and(|batch| batch.covers(number))
+    }
+}
 
 #[section]
 #[derive(Default)]
@@ -57,8 +69,8 @@ impl Tries {
     }
 
     /// Adds the try to a list, if there is one. A try is large, so it is made in its place.
-    pub fn read(&self, number: u64, Near(near): &mut Near, list: &mut Vec<InHand>) -> bool {
-        let is_near = near.as_mut().is_some_and(|batch| batch.covers(number));
+    pub fn read(&self, number: u64, near: &mut Near, list: &mut Vec<InHand>) -> bool {
+        let (is_near, Near(near)) = (near.covers(number), near);
         if !(is_near && near.as_mut().is_some_and(|batch| batch.has(number))) {
             if let Some(row) = self.apart.get(&number) {
                 list.push(InHand { number, attempt: Try::from_row(row) });
@@ -78,6 +90,15 @@ impl Tries {
 
     pub fn contains(&self, number: u64) -> bool {
         self.apart.contains(&number) || self.batch_covering(number).is_some_and(|mut it| it.has(number))
+    }
+
+    /// Whether there is any in this range, which is of whole blocks.
+    pub fn has_any(&self, numbers: Range<u64>) -> bool {
+        self.starts
+            .iter_from(&(numbers.start / BLOCK))
+            .next()
+            .is_some_and(|(block, _)| block < numbers.end / BLOCK)
+            || self.apart.iter_from(&numbers.start).next().is_some_and(|(number, _)| number < numbers.end)
     }
 
     /// In order, from this number on.

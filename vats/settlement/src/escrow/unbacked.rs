@@ -5,7 +5,12 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Courier, Escrow, Task, attempt::Event, gather::Load, round::InHand};
+use super::{
+    Courier, Escrow, Task,
+    attempt::{Event, Try},
+    gather::Load,
+    round::InHand,
+};
 use crate::{Cause, cause::Reason};
 
 /// How long a payer's ledger may take to vote, and the least time between two sweeps.
@@ -15,24 +20,25 @@ impl Escrow {
     #[cold]
     pub(super) fn begin_sweep(&mut self, this: Ref<Self>, crowded: &str) {
         if self.links.begin_sweep(crowded, GRACE) {
-            Courier::spawn(this, Task::Sweep(crowded.to_owned(), 0));
+            Courier::spawn(this, Task::SweepThrough(crowded.to_owned(), 0, self.counts.admitted));
         }
     }
 
-    pub(super) fn sweep(&mut self, this: Ref<Self>, crowded: &str, from: u64) {
+    pub(super) fn sweep(&mut self, this: Ref<Self>, crowded: &str, after: u64, last: u64) {
         let mut load = Load::default();
-        if let Some(rest) = self.open.from(from).find(|number| !load.add(self, *number)) {
-            Courier::spawn(this, Task::Sweep(crowded.to_owned(), rest));
+        if let Some(rest) = self.open.between(Some(after), Some(last)).find(|number| !load.add(self, *number))
+        {
+            Courier::spawn(this, Task::SweepThrough(crowded.to_owned(), rest - 1, last));
         }
-        for InHand { number, attempt } in load.round {
-            let payer = attempt.silent_payer(|part| attempt.ledger(part) == crowded);
+        let silent_payer = |attempt: &Try| attempt.silent_payer(|part| attempt.ledger(part) == crowded);
+        load.round.retain(|InHand { number, attempt }| {
             let has_waited = Moment::now() > attempt.begun() + GRACE;
-            if let Some(payer) = payer.filter(|_| has_waited && self.recovery.may_decide(number)) {
-                let payer = attempt.ledger(payer);
-                let why = format!("`{payer}` had not answered, and others needed the room at `{crowded}`");
-                let reason = Reason::new(Cause::LedgerUnavailable, why);
-                self.revise(this, number, |attempt| attempt.apply(Event::Drop(reason.into())));
-            }
-        }
+            has_waited && silent_payer(attempt).is_some() && self.recovery.may_decide(*number)
+        });
+        self.revise_all(this, load.round, |attempt| {
+            let payer = attempt.ledger(silent_payer(attempt).expect("only such are left"));
+            let why = format!("`{payer}` had not answered, and others needed the room at `{crowded}`");
+            attempt.apply(Event::Drop(Reason::new(Cause::LedgerUnavailable, why).into()));
+        });
     }
 }

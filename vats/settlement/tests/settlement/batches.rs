@@ -46,7 +46,7 @@ fn a_ledger_that_is_cut_off_holds_up_no_other_try_of_its_batch() {
         (0..40).map(|id| [&market, &northward][id % 2].settle(&id.to_string(), 1)).collect();
     world.run();
     assert!(settling.iter().enumerate().all(|(id, it)| it.poll().is_some() == (id % 2 == 0)));
-    assert_eq!(market.escrow.unfinished(None, None).wait().unwrap().rows.len(), 20);
+    assert_eq!(market.escrow.unfinished(None, None, None).wait().unwrap().rows.len(), 20);
     world.advance(Duration::from_secs(61));
     assert_eq!(market.open_holds(0), 0);
     world.heal();

@@ -26,7 +26,7 @@ fn an_escrow_that_lacks_settlements_of_a_ledger_that_is_gone_waits_for_its_opera
             world.advance(A_WHILE);
         }
         assert!(market.escrow.status("x").wait().unwrap().unwrap().applied);
-        assert_eq!(market.escrow.unfinished(None, None).wait().unwrap().rows, []);
+        assert_eq!(market.escrow.unfinished(None, None, None).wait().unwrap().rows, []);
     }
 }
 
@@ -188,7 +188,7 @@ fn unsent_memos_stop_no_listing_and_no_book() {
         market.escrow.settle(settlement);
     }
     world.advance(A_WHILE);
-    assert!(market.escrow.unfinished(None, None).wait().unwrap().next.is_some());
+    assert!(market.escrow.unfinished(None, None, None).wait().unwrap().next.is_some());
     assert!(market.escrow.settlements(None, None).wait().unwrap().next.is_some());
     for backups in [back_up(&world, &[market.banks[0]]), before] {
         restore(&world, &backups);

@@ -256,7 +256,7 @@ impl<'w> Run<'w> {
         for (escrow, ..) in &self.escrows {
             let outcomes = escrow.outcomes(None, None, None).wait().unwrap().rows;
             assert_eq!(BTreeMap::from_iter(outcomes.iter().map(|it| (&it.id, ()))).len(), outcomes.len());
-            assert_eq!(escrow.unfinished(None, None).wait().unwrap().rows, []);
+            assert_eq!(escrow.unfinished(None, None, None).wait().unwrap().rows, []);
         }
         paid.into_keys().collect()
     }

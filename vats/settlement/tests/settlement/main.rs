@@ -231,7 +231,13 @@ impl<'w> Market<'w> {
         }
         assert_eq!(total, 6 * OPENING);
         // Earlier versions have no such list.
-        assert_eq!(self.escrow.unfinished(None, None).wait().map_or(Vec::new(), |page| page.rows), []);
+        assert_eq!(
+            self.escrow
+                .call::<Page<Status, u64>>("unfinished", ())
+                .wait()
+                .map_or(Vec::new(), |page| page.rows),
+            []
+        );
         assert_eq!(self.world.suspended_calls(self.hub), []);
         assert_eq!([self.hub, self.banks[0], self.banks[1]].map(|kernel| self.alarms(kernel)), [[], [], []]);
     }

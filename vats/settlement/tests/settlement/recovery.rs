@@ -375,7 +375,7 @@ fn no_one_waits_for_a_party_that_is_gone_and_its_holds_are_ended_by_hand() {
         (market.open_holds(0), market.alarms(market.banks[0]), market.alarms(market.hub)),
         (0, vec![], vec![("joint_loss".to_owned(), 1)])
     );
-    assert_eq!(market.escrow.unfinished(None, None).wait().unwrap().rows, []);
+    assert_eq!(market.escrow.unfinished(None, None, None).wait().unwrap().rows, []);
 }
 
 #[test]

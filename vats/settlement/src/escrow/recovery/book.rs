@@ -146,9 +146,8 @@ impl Escrow {
     pub(in crate::escrow) fn note_forgotten(&mut self, gone: &[InHand]) {
         for neighbours in gone.chunk_by(|one, next| one.number / SPAN_TRIES == next.number / SPAN_TRIES) {
             let span = neighbours[0].number / SPAN_TRIES;
-            let next =
-                self.tries.from(span * SPAN_TRIES).next().map_or(self.counts.admitted, |(next, _)| next);
-            if next / SPAN_TRIES > span {
+            let end = (span + 1).saturating_mul(SPAN_TRIES);
+            if self.counts.admitted >= end && !self.tries.has_any(span * SPAN_TRIES..end) {
                 let keys = self.books.spans.iter_from(&(span, String::new()));
                 let keys = Vec::from_iter(keys.map_while(|(key, ())| (key.0 == span).then_some(key)));
                 keys.iter().for_each(|key| _ = self.books.spans.remove(key));
@@ -190,7 +189,7 @@ impl Escrow {
             (scanned, last) = (scanned + attempt.as_ref().map_or(0, Try::weight), number);
             let end = attempt.map_or(is_whole.then_some(End::Dropped), |attempt| attempt.end());
             ends.extend(end.map(|end| (number, end)));
-            if scanned >= SCANNED_LEGS {
+            if scanned >= SCANNED_LEGS || is_spent() {
                 break;
             }
         }
@@ -264,15 +263,13 @@ impl Escrow {
                 (number, scanned) = (span * SPAN_TRIES + (SPAN_TRIES - 1), scanned + SCANNED_LEGS / 20);
                 tries = self.tries.from(number + 1);
             }
-            if scanned >= SCANNED_LEGS || legs >= BOOK_PAGE_LEGS || bytes >= PAGE_BYTES {
+            if scanned >= SCANNED_LEGS || legs >= BOOK_PAGE_LEGS || bytes >= PAGE_BYTES || is_spent() {
                 next = Some(place.following(number));
                 break;
             }
         }
         drop(tries);
-        unread
-            .into_iter()
-            .for_each(|number| _ = self.revise(self.this(), number, |it| it.apply(Event::VoteVoided)));
+        self.revise_all(self.this(), self.take_up(unread), |it| _ = it.apply(Event::VoteVoided));
         Ok((self.dated_page(ledger, &entries), next))
     }
 }

@@ -81,7 +81,7 @@ impl Escrow {
         numbers.find(|number| {
             let attempt = self.tries.get(*number, &mut near);
             scanned += attempt.as_ref().map_or(1, |it| it.weight());
-            scanned > SCANNED_LEGS || attempt.is_some_and(|it| is_sought(&it))
+            scanned > SCANNED_LEGS || is_spent() || attempt.is_some_and(|it| is_sought(&it))
         })
     }
 

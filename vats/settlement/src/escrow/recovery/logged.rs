@@ -6,6 +6,7 @@ use crate::{
     escrow::{
         Act, Escrow,
         attempt::{Event, Terms, Try},
+        round::{InHand, Round},
         witnessed::{Fact, IN_LOG},
     },
     id::Id,
@@ -18,7 +19,7 @@ impl Escrow {
         let of_tries = |numbers: Vec<u64>| Life::While {
             // Each try of an act counts, so no two acts share a subject unless they have the same tries.
             subject: format!("tries {}", blake3::hash(&crate::packing::pack(&numbers))),
-            is_kept: numbers.iter().any(|number| self.attempt(*number).is_some()),
+            is_kept: numbers.iter().any(|number| self.tries.contains(*number)),
             needed_by: Needs::All,
         };
         match act {
@@ -34,39 +35,47 @@ impl Escrow {
         }
     }
 
-    /// This and the next return how many legs it has.
+    /// This and the next return how many legs they have.
     pub(super) fn replay_funded(&mut self, number: u64, logged: &[u8]) -> usize {
         self.earlier.unmarked.insert(&number, &true);
-        self.replay_try(number, logged, |_| {})
+        self.reopen(Vec::from_iter(self.logged_try(number, logged)))
     }
 
-    pub(super) fn replay_fact(&mut self, at: Time, (number, fact, logged): &(u64, Fact, Bytes)) -> usize {
-        // An upgrade logs tries that had finished long before. This store, or their ledgers, may have pruned them.
-        let has_it = |it: Try| it.is_finished() && it.end() == *fact;
-        if *number <= self.witnesses.last_of_0_6() && self.attempt(*number).is_none_or(has_it) {
-            return 1;
+    pub(super) fn replay_facts(&mut self, at: Time, facts: &[(u64, Fact, Bytes)]) -> usize {
+        let round = facts.iter().filter_map(|(number, fact, logged)| {
+            // An upgrade logs tries that had finished long before. This store, or their ledgers, may have pruned them.
+            let has_it = |it: Try| it.is_finished() && it.end() == *fact;
+            if *number <= self.witnesses.last_of_0_6() && self.attempt(*number).is_none_or(has_it) {
+                return None;
+            }
+            let mut it = self.logged_try(*number, logged)?;
+            it.attempt.apply(Event::Testified(*fact, IN_LOG.to_owned()));
+            fact.iter().for_each(|_| it.attempt.date_beside(at));
+            Some(it)
+        });
+        self.reopen(round.collect()).max(facts.len())
+    }
+
+    /// `None` if this store has it as finished.
+    fn logged_try(&self, number: u64, logged: &[u8]) -> Option<InHand> {
+        if self.tries.contains(number) {
+            return self.in_hand(number);
         }
-        self.replay_try(*number, logged, |attempt| {
-            attempt.apply(Event::Testified(*fact, IN_LOG.to_owned()));
-            fact.iter().for_each(|_| attempt.date_beside(at));
-        })
-    }
-
-    fn replay_try(&mut self, number: u64, logged: &[u8], change: impl FnOnce(&mut Try)) -> usize {
         let (id, terms): (String, Terms) = unpack(logged);
-        let found = match self.tries.contains(number) {
-            true => self.in_hand(number),
-            false => Some(self.unknown_try(number, Id::of(&id), terms)),
-        };
-        let Some(mut it) = found else { return 1 };
-        change(&mut it.attempt);
-        if it.attempt.is_finished() {
-            // Only an open try is judged, and gets its outcome.
-            it.attempt.apply(Event::Reopened);
+        Some(self.unknown_try(number, Id::of(&id), terms))
+    }
+
+    fn reopen(&mut self, mut round: Round) -> usize {
+        // Only an open try is judged, and gets its outcome.
+        round
+            .iter_mut()
+            .filter(|it| it.attempt.is_finished())
+            .for_each(|it| _ = it.attempt.apply(Event::Reopened));
+        self.tries.keep_all(&mut round, |_| false);
+        for it in &round {
+            self.open.add(it.number);
+            self.claim_id(it);
         }
-        self.tries.keep(number, &it.attempt);
-        self.open.add(number);
-        self.claim_id(&it);
-        it.attempt.leg_count as usize
+        round.iter().map(|it| it.attempt.leg_count as usize).sum::<usize>().max(1)
     }
 }

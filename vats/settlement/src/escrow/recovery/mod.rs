@@ -275,7 +275,7 @@ impl Role for Escrow {
             }
             Act::InsideLogged(left_out) => self.replay_inside_logged(left_out),
             Act::JointLoss(ledger, stands) => self.recovery.set_joint_loss(&ledger, stands),
-            Act::Facts(at, facts) => return Ok(facts.iter().map(|it| self.replay_fact(at, it)).sum()),
+            Act::Facts(at, facts) => return Ok(self.replay_facts(at, &facts)),
             Act::SkippedAt(at) => self.party().update(|party| party.note_skipped(at)),
             Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
             Act::Funded(number, deal) => return Ok(self.replay_funded(number, &deal)),
@@ -332,8 +332,8 @@ impl Role for Escrow {
             let needs_witness = self.lacks_witness(&it.attempt);
             it.attempt.apply(Event::Doubted { needs_witness });
             self.put_in_doubt(it);
-            self.tries.keep(it.number, &it.attempt);
         }
+        self.tries.keep_all(&mut load.round, |_| false);
         rest
     }
 

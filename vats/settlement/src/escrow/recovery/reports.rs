@@ -96,20 +96,28 @@ impl Escrow {
         (list(false), list(true), last)
     }
 
-    /// Returns the page's last number.
-    pub(super) fn take_report(&mut self, ledger: &str, page: &[u8], is_whole: bool) -> Result<Option<u64>> {
+    /// Takes a slice of the page's rows after this number. Returns the last of those, and whether the page has more.
+    pub(super) fn take_report(
+        &mut self,
+        ledger: &str,
+        page: &[u8],
+        after: u64,
+        is_whole: bool,
+    ) -> Result<(u64, bool)> {
         let ((rows, dates), lead) = (read_report(page)?, self.recovery.leads.get(ledger).unwrap_or(0));
         let date = |number| dates.get(&number).map(|it| Time(it.at.0.saturating_sub_signed(lead)).min(now()));
         let is_sound = rows.len() <= PAGE_LEGS && rows.is_sorted_by(|one, other| one.number < other.number);
         ensure!(is_sound, "its report is too long, or out of order");
-        let (link, secret, last) = (self.links.get(ledger), self.secret(), rows.last().map(|it| it.number));
+        let (link, secret, end) = (self.links.get(ledger), self.secret(), rows.last().map(|it| it.number));
         if let Some(refund) = rows.iter().find(|it| matches!(it.said, Said::Ended(End::Refunded, _))) {
             // It may be a mark, which is booked with the try before it.
             self.note_late_refund(ledger, refund.number.max(2) - 1);
         }
         let (mut round, mut fetched, mut near) = (Round::new(), 0, Near::default());
-        for row in rows {
+        let mut last = after;
+        for row in rows.into_iter().filter(|it| it.number > after).sliced() {
             let (number, said) = (row.number, row.said);
+            last = number;
             if let Said::Ended(End::Refunded, tag) = said
                 && let Some(fact) = secret.fact_of(number, tag)
             {
@@ -139,6 +147,7 @@ impl Escrow {
             if it.attempt.outcome() == Outcome::Pending {
                 self.claim_id(&it);
             }
+            self.read_ahead(number, &it.attempt, false);
             if it.attempt.is_finished() {
                 self.judge(&mut it);
                 it.attempt.terms.parts.iter().for_each(|part| self.links.clear_owed(&part.ledger, number));
@@ -150,7 +159,7 @@ impl Escrow {
             party.count_fetched(fetched);
             party.explain(&link.tie(ledger), "its report is coming");
         });
-        Ok(last)
+        Ok((last, end > Some(last)))
     }
 
     /// Takes what a witness has of a try. Returns whether that is new, unless it is not in doubt.
@@ -353,19 +362,18 @@ impl Escrow {
     }
 
     /// The same for one that is gone for good. What it had yet to vote on or to free is dropped, and its commits stay listed.
-    pub(super) fn abandon_slice(&mut self, ledger: &str, after: u64) -> Option<u64> {
+    pub(super) fn abandon_slice(&mut self, ledger: &str, after: u64, through: Option<u64>) -> Option<u64> {
         let mut load = Load::default();
-        let last = self.open.from(after + 1).take_while(|number| load.add(self, *number)).last();
-        let parts =
-            Vec::from_iter(load.round.iter().filter_map(|it| Some((it.number, it.attempt.part_at(ledger)?))));
+        let last =
+            self.open.between(Some(after), through).take_while(|number| load.add(self, *number)).last();
+        let own = load.round.iter().filter(|it| it.attempt.part_at(ledger).is_some());
+        let mut own = Vec::from_iter(own.map(|it| it.number));
         self.judge_all(load.round);
-        for (number, part) in parts {
-            if self.recovery.may_decide(number) {
-                self.revise(self.this(), number, |attempt| {
-                    attempt.apply(Event::Gone { part, had_confirmed: false })
-                });
-            }
-        }
+        own.retain(|number| self.recovery.may_decide(*number));
+        self.revise_all(self.this(), self.take_up(own), |attempt| {
+            let part = attempt.part_at(ledger).expect("only such are left");
+            attempt.apply(Event::Gone { part, had_confirmed: false });
+        });
         last.or_else(|| self.end_wait(ledger))
     }
 

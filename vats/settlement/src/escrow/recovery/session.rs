@@ -37,6 +37,9 @@ pub(in crate::escrow) struct Session {
     is_closed: bool,
     #[serde(default, rename = "earlier_since")]
     earlier_since: Option<Time>,
+    /// The escrow's last try as it began to abandon the ledger.
+    #[serde(default, rename = "last_try")]
+    last_try: Option<u64>,
 }
 
 /// Each number is the last try that has been dealt with.
@@ -100,6 +103,7 @@ impl Escrow {
                 lacks_earlier: false,
                 is_closed: false,
                 earlier_since: None,
+                last_try: None,
                 step,
             };
             Courier::spawn(self.this(), Task::Resync(session));
@@ -241,7 +245,7 @@ impl Session {
                     return Ok(Some(Step::Fetch(gap, vec![ledger.report_after(name, epoch, Some(gap))])));
                 };
                 let page = ledger.report(name, epoch, numbers).await?;
-                self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
+                self.take_page(this, &page, is_whole).await?;
                 if !deals.is_empty() {
                     let page = match self.earlier_since {
                         Some(_) => ledger.facts(name, epoch, deals),
@@ -249,7 +253,7 @@ impl Session {
                         None => ledger.report(name, epoch, deals),
                     }
                     .await?;
-                    self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
+                    self.take_page(this, &page, is_whole).await?;
                 }
                 Step::Ask(last)
             }
@@ -260,8 +264,10 @@ impl Session {
                 }
                 let (follows, page) = next.await?;
                 ensure!(follows == after, "its report has left out a page");
-                let last = self.act(this, |escrow| escrow.take_report(name, &page, is_whole))?;
-                let Some(last) = last.filter(|last| *last > after) else { return Ok(Some(Step::Judge(0))) };
+                let last = self.take_page(this, &page, is_whole).await?;
+                if last <= after {
+                    return Ok(Some(Step::Judge(0)));
+                }
                 let more = (asked.len()..MOST_ASKED).take(2);
                 asked.extend(more.map(|_| ledger.report_after(name, epoch, None)));
                 Step::Fetch(last, asked)
@@ -322,9 +328,27 @@ impl Session {
             }
             Step::Abandon(after) => {
                 sleep(Duration::ZERO).await;
-                return self.act(this, |escrow| Ok(escrow.abandon_slice(name, after).map(Step::Abandon)));
+                let through =
+                    self.last_try.filter(|_| after > 0).or(Some(this.read(|it| it.counts.admitted)));
+                self.last_try = through;
+                return self
+                    .act(this, |escrow| Ok(escrow.abandon_slice(name, after, through).map(Step::Abandon)));
             }
         }))
+    }
+
+    /// Takes a page of a report, in as many cranks as that needs. Those are at most its rows. Returns its last number, or zero.
+    async fn take_page(&self, this: Ref<Escrow>, page: &[u8], is_whole: bool) -> Result<u64> {
+        let mut after = 0;
+        loop {
+            let (last, has_more) =
+                self.act(this, |escrow| escrow.take_report(&self.ledger, page, after, is_whole))?;
+            if !has_more {
+                return Ok(last);
+            }
+            after = last;
+            sleep(Duration::ZERO).await;
+        }
     }
 
     /// Returns `None` once the ledger has taken the whole book.
