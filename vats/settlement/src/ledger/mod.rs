@@ -50,6 +50,7 @@ pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use members::Acceptance;
 use migrate::{Caller, EarlierRows, LedgerV1, PutBack, Reserved, too_old};
 pub use migrate::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
+use offers::Offers;
 use overdue::HoldAlarms;
 use records::{Tries, TryName};
 use recount::Days;
@@ -98,6 +99,9 @@ pub struct Ledger {
     #[section]
     #[serde(skip)]
     tries: Tries,
+    #[section]
+    #[serde(skip)]
+    offers: Offers,
     #[map(name = "clocks")]
     clocks: Map<u8, crate::retention::Lead>,
     /// One row. Every crank reads the root, and few need these.
@@ -250,6 +254,7 @@ impl Ledger {
         this.update(|ledger| {
             ledger.become_party(this);
             ledger.open_log(Time(0));
+            ledger.offers.begin_empty();
         });
         Door::grant(this);
         this

@@ -4,6 +4,8 @@
 //! An offer may come long after it left its bank's queue. So the ledger keeps back what the bank wants for those ahead of it.
 //! Many leave together. Their payer's ledger takes each only after the one before, and their payee's lets none of a message
 //! use the room in its limit that an earlier one lacked.
+//!
+//! Each account's offers have a running total, so a short payment costs one look-up however many there are.
 
 use vatkeep_sdk::prelude::*;
 
@@ -12,11 +14,62 @@ use super::{
     share::{PackedShare, Unread},
 };
 use crate::{
-    Cause, Decision,
+    Cause, Decision, SLICE_ROWS,
     cause::Reason,
     id::Id,
-    wire::{MAX_LEGS, Move, Objection},
+    wire::{Move, Objection},
 };
+
+/// An account, and the try that holds its money.
+type OfferName = (u64, TryName);
+
+/// No account has this number.
+const PAST_ALL: OfferName = (u64::MAX, (0, 0));
+
+/// The offers that are on hold.
+#[section]
+#[derive(Default)]
+pub(super) struct Offers {
+    #[map(name = "offers")]
+    amounts: Map<OfferName, i64>,
+    /// By account, the sum of those before `uncounted`.
+    #[map(name = "offered")]
+    totals: Map<u64, i64>,
+    /// One row: the first that is in no total. With none, an earlier version has left them all so.
+    #[map(name = "uncounted_offers")]
+    uncounted: Map<u8, OfferName>,
+}
+
+impl Offers {
+    pub fn begin_empty(&mut self) {
+        self.uncounted.insert(&0, &PAST_ALL);
+    }
+
+    fn first_uncounted(&self) -> OfferName {
+        self.uncounted.get(&0).unwrap_or_default()
+    }
+
+    fn add_to_total(&mut self, account: u64, amount: i64) {
+        match self.totals.get(&account).unwrap_or(0).saturating_add(amount) {
+            0.. => _ = self.totals.remove(&account),
+            total => self.totals.insert(&account, &total),
+        }
+    }
+
+    fn count(&mut self, name: OfferName, amount: i64) {
+        if name < self.first_uncounted() {
+            self.add_to_total(name.0, amount);
+        }
+    }
+
+    /// How much of what an account has on hold may be for offers. Until they are counted, all of it may.
+    fn share_of(&self, account: u64, held: i64) -> i64 {
+        match account < self.first_uncounted().0 {
+            true => self.totals.get(&account).map_or(0, |total| total.saturating_neg().min(held)),
+            false => held,
+        }
+    }
+}
 
 /// The payers elsewhere whose offers, in one message, have found too little room in the mandate's limit.
 #[derive(Default)]
@@ -82,17 +135,37 @@ impl Ledger {
     pub(super) fn note_offer(&mut self, name: TryName, share: &PackedShare) {
         self.has_rare_rows = true;
         for it in share.debits() {
-            let key = (it.account, name);
-            self.tries
-                .offers
-                .insert(&key, &self.tries.offers.get(&key).unwrap_or(0).saturating_add(it.amount));
+            let (key, amounts) = ((it.account, name), &mut self.offers.amounts);
+            amounts.insert(&key, &amounts.get(&key).unwrap_or(0).saturating_add(it.amount));
+            self.offers.count(key, it.amount);
         }
     }
 
     pub(super) fn forget_offer(&mut self, name: TryName, share: &PackedShare) {
-        if self.has_rare_rows {
-            share.debits().for_each(|it| _ = self.tries.offers.remove(&(it.account, name)));
+        for it in share.debits().filter(|_| self.has_rare_rows) {
+            if let Some(amount) = self.offers.amounts.remove(&(it.account, name)) {
+                self.offers.count((it.account, name), amount.saturating_neg());
+            }
         }
+    }
+
+    /// Adds a slice of an earlier version's offers to their totals. Returns whether none is left.
+    pub(super) fn count_offers(&mut self) -> bool {
+        let from = self.offers.first_uncounted();
+        if from == PAST_ALL {
+            return true;
+        }
+        let offers = self.offers.amounts.iter_from(&from).take(10 * SLICE_ROWS).sliced();
+        let offers = Vec::from_iter(offers.map(|(name, amount)| (name, amount, self.tries.is_held(name.1))));
+        for &(name, amount, is_held) in &offers {
+            match is_held {
+                true => self.offers.add_to_total(name.0, amount),
+                false => _ = self.offers.amounts.remove(&name),
+            }
+        }
+        let next = self.offers.amounts.iter_after(Some(offers.last().map_or(&from, |it| &it.0))).next();
+        self.offers.uncounted.insert(&0, &next.map_or(PAST_ALL, |(name, _)| name));
+        next.is_none()
     }
 
     /// Whether the accounts would take a share that they have declined, but for offers.
@@ -105,13 +178,9 @@ impl Ledger {
         let fits = share.debits().all(|it| {
             let funds = accounts.entry(it.account).or_insert_with(|| {
                 let mut funds = self.accounts.get(&it.account)?;
-                let offers = self.tries.offers.iter_from(&(it.account, TryName::default())).take(MAX_LEGS);
-                for ((_, name), amount) in offers.take_while(|(key, _)| key.0 == it.account) {
-                    if self.tries.is_held(name) {
-                        funds.end(amount, Decision::Release);
-                        has_offers = true;
-                    }
-                }
+                let offered = self.offers.share_of(it.account, funds.show(it.account).held);
+                funds.end(-offered, Decision::Release);
+                has_offers |= offered > 0;
                 Some(funds)
             });
             funds.as_mut().is_some_and(|funds| {

@@ -142,9 +142,6 @@ pub(super) struct Tries {
     pub swept: Map<u8, (bool, u64)>,
     #[map(name = "unscreened")]
     pub unscreened: Map<TryName, Unscreened>,
-    /// What each [offer](super::offers) holds, by account and try.
-    #[map(name = "offers")]
-    pub offers: Map<(u64, TryName), i64>,
     /// What an offer must leave its payer, and the ID that must have come before it, by account and ID.
     #[map(name = "kept_back")]
     pub kept_back: Map<(u64, String), (i64, Option<String>)>,

@@ -1,4 +1,4 @@
-//! Work that is too long for one crank: taking over what version 0.3 stored, and finding a lost escrow's holds.
+//! Work that is too long for one crank: taking over what earlier versions stored, and finding a lost escrow's holds.
 
 use vatkeep_sdk::prelude::*;
 
@@ -119,6 +119,10 @@ impl Ledger {
 
     /// Returns whether nothing is left to do.
     pub(in crate::ledger) fn upkeep_slice(&mut self) -> bool {
+        self.count_offers() && self.mark_slice()
+    }
+
+    fn mark_slice(&mut self) -> bool {
         if let Some(after) = self.unreviewed {
             self.review_holds(after);
         }
