@@ -2,6 +2,8 @@
 //!
 //! Its [`Shares`] are written once, and its [`Ends`] grow as they come. Each connection's [`Tip`] says where its open batches are.
 
+use std::{borrow::Borrow, rc::Rc};
+
 use vatkeep_sdk::prelude::*;
 
 use super::{
@@ -22,6 +24,7 @@ pub(super) const MOST_SHARE_BYTES: usize = 4 << 10;
 const SLOT_BYTES: usize = 6;
 
 #[record(compact)]
+#[derive(Clone)]
 pub(super) struct Shares {
     first: u64,
     since: Time,
@@ -45,9 +48,18 @@ pub(super) struct Ends {
 /// The try's place, its end and its tag, how long after its reserve that came, and any other date with whether it is exact.
 type EndRecord = (u8, End, Option<[u8; 8]>, i64, Option<(Dated, bool)>);
 
-pub(super) struct Batch {
-    pub shares: Shares,
+pub(super) struct Batch<S = Shares> {
+    pub shares: S,
     pub ends: Ends,
+}
+
+/// One that is only looked at.
+pub(super) type SharedBatch = Batch<Rc<Shares>>;
+
+impl From<SharedBatch> for Batch {
+    fn from(Batch { shares, ends }: SharedBatch) -> Self {
+        Self { shares: Rc::unwrap_or_clone(shares), ends }
+    }
 }
 
 fn offset_of(slot: &[u8; SLOT_BYTES]) -> u32 {
@@ -61,35 +73,6 @@ impl Batch {
             shares: Shares { first, since: now(), first_hold, mandate, slots, entries },
             ends: Ends::default(),
         }
-    }
-
-    fn slots(&self) -> &[[u8; SLOT_BYTES]] {
-        self.shares.slots.as_chunks().0
-    }
-
-    pub fn len(&self) -> usize {
-        self.slots().len()
-    }
-
-    pub fn number(&self, nth: usize) -> u64 {
-        self.shares.first + u64::from(offset_of(&self.slots()[nth]))
-    }
-
-    pub fn last(&self) -> u64 {
-        self.number(self.len() - 1)
-    }
-
-    pub fn ended_count(&self) -> u8 {
-        self.ends.ended.count_ones() as u8
-    }
-
-    pub fn place_of(&self, number: u64) -> Option<usize> {
-        let offset = u32::try_from(number.checked_sub(self.shares.first)?).ok()?;
-        self.slots().binary_search_by_key(&offset, offset_of).ok()
-    }
-
-    pub fn is_held(&self, nth: usize) -> bool {
-        self.ends.ended >> nth & 1 == 0
     }
 
     /// For a number after its last.
@@ -127,11 +110,51 @@ impl Batch {
         }
         (self.ends.ended, self.ends.latest) = (self.ends.ended | 1 << nth, self.ends.latest.max(at));
     }
+}
+
+impl<S: Borrow<Shares>> Batch<S> {
+    fn shares(&self) -> &Shares {
+        self.shares.borrow()
+    }
+
+    fn slots(&self) -> &[[u8; SLOT_BYTES]] {
+        self.shares().slots.as_chunks().0
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots().len()
+    }
+
+    pub fn number(&self, nth: usize) -> u64 {
+        self.shares().first + u64::from(offset_of(&self.slots()[nth]))
+    }
+
+    pub fn last(&self) -> u64 {
+        self.number(self.len() - 1)
+    }
+
+    pub fn ended_count(&self) -> u8 {
+        self.ends.ended.count_ones() as u8
+    }
+
+    pub fn place_of(&self, number: u64) -> Option<usize> {
+        let offset = u32::try_from(number.checked_sub(self.shares().first)?).ok()?;
+        self.slots().binary_search_by_key(&offset, offset_of).ok()
+    }
+
+    #[inline]
+    pub fn place_of_hold(&self, number: u64) -> Option<usize> {
+        self.place_of(number).filter(|nth| self.is_held(*nth))
+    }
+
+    pub fn is_held(&self, nth: usize) -> bool {
+        self.ends.ended >> nth & 1 == 0
+    }
 
     /// It begins with its ID.
     pub fn entry(&self, nth: usize) -> &[u8] {
         let [.., low, high] = self.slots()[nth];
-        &self.shares.entries[u16::from_le_bytes([low, high]).into()..]
+        &self.shares().entries[u16::from_le_bytes([low, high]).into()..]
     }
 
     pub fn share(&self, nth: usize) -> PackedShare {
@@ -139,7 +162,7 @@ impl Batch {
     }
 
     pub fn hold(&self, nth: usize) -> Held {
-        let (mut entry, Shares { since, first_hold, mandate, .. }) = (self.entry(nth), &self.shares);
+        let (mut entry, Shares { since, first_hold, mandate, .. }) = (self.entry(nth), self.shares());
         let share = PackedShare::take_stored(&mut entry);
         let mut rest = Reader::new(entry, 0..entry.len());
         let (first, group) = (first_hold + rest.number(), rest.number().checked_sub(1));
@@ -164,7 +187,7 @@ impl Batch {
     }
 
     fn ended_by(&self, (nth, end, tag, after, dated): EndRecord) -> Ended {
-        let at = Time(self.shares.since.0.wrapping_add_signed(after));
+        let at = Time(self.shares().since.0.wrapping_add_signed(after));
         let dated = dated.map(|(dated, is_exact)| Dated { is_exact, ..dated });
         Ended { share: self.share(nth.into()), end, tag, at, dated }
     }

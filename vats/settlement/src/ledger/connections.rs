@@ -2,10 +2,10 @@
 
 use vatkeep_sdk::{Entries, prelude::*};
 
-use super::{Connection, ConnectionNo, EscrowNo, TryName, recovery::Lack};
-use crate::{party::Tie, wire::Owner};
+use super::{Connection, ConnectionNo, TryName, recovery::Lack};
+use crate::party::Tie;
 
-/// A connection is never forgotten, nor is an escrow's name.
+/// A connection is never forgotten.
 #[section]
 #[derive(Default)]
 #[serde(transparent)]
@@ -25,8 +25,6 @@ pub(super) struct Connections {
     /// The last try that each connection's escrow drafted without knowing such a currency.
     #[map(name = "knows_currency_after")]
     knows_currency_after: Map<ConnectionNo, u64>,
-    escrow_numbers: Map<String, EscrowNo>,
-    escrow_names: Map<EscrowNo, String>,
 }
 
 impl Connections {
@@ -35,13 +33,15 @@ impl Connections {
         self.ties.get(&number).expect("a connection is never forgotten")
     }
 
-    pub fn escrow_name(&self, escrow: EscrowNo) -> Option<String> {
-        self.escrow_names.get(&escrow)
-    }
-
     pub fn of(&self, address: &str) -> Vec<(Tie, Connection)> {
         let all = self.by_tie.iter_from(&(address.to_owned(), String::new()));
         all.take_while(|((its, _), _)| its == address).collect()
+    }
+
+    /// This one, and those under its escrow's other names for the ledger.
+    pub fn of_same_escrow(&self, own: &Connection) -> impl Iterator<Item = Connection> {
+        let all = self.of(&self.tie_of(own.number).0).into_iter().map(|(_, it)| it);
+        all.filter(|it| it.number > 0 && it.identity == own.identity)
     }
 
     /// Returns whether that is news.
@@ -65,19 +65,13 @@ impl Connections {
         one.1 == other.1 && escrow(one.0).is_some_and(|it| Some(it) == escrow(other.0))
     }
 
-    pub fn owner(&self, (connection, number): TryName) -> Owner {
-        let name = self.tie_of(connection);
-        let escrow = self.by_tie.get(&name).and_then(|it| self.escrow_name(it.escrow)).unwrap_or_default();
-        Owner { escrow, attempt: Some((name.0, number)) }
-    }
-
     /// Whether an escrow has taken another's address.
     pub fn has_replaced_one(&self) -> bool {
         self.ties.iter().any(|(number, tie)| self.by_tie.get(&tie).is_none_or(|it| it.number != number))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.count == 0
+    pub fn count(&self) -> ConnectionNo {
+        self.count
     }
 
     pub fn get(&self, tie: &Tie) -> Option<Connection> {
@@ -119,15 +113,6 @@ impl Connections {
             self.former_mandates.insert(&switch, &known.mandate);
         }
         known
-    }
-
-    pub fn escrow_number(&self, name: &str) -> Option<EscrowNo> {
-        self.escrow_numbers.get(name)
-    }
-
-    pub fn name_escrow(&mut self, number: EscrowNo, name: &str) {
-        self.escrow_numbers.insert(name, &number);
-        self.escrow_names.insert(&number, &name.to_owned());
     }
 
     pub fn has_late_currency(&self) -> bool {

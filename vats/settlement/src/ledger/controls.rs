@@ -1,14 +1,17 @@
 //! Freezing, closing and limiting one account. They are checked at the reserve, so holds that are open still end. Each change is
 //! in the ledger's log, and is answered only once no restore can undo it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
-use super::{Act, Balance, Ledger, recovery::IS_CLOSED};
+use super::{Act, Balance, Connection, Ledger, recovery::IS_CLOSED, share::PackedShare};
 use crate::{
     Cause,
     cause::Reason,
     party::{Role, recorded},
+    wire::Objection,
 };
 
 pub(super) const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -68,6 +71,18 @@ pub(crate) enum Control {
     Limit(Option<u64>, Option<u64>, u32),
 }
 
+impl Limits {
+    fn check_payment(&self, account: u64, paying: i128) -> Result<(), Reason> {
+        match self.payment.filter(|most| paying > i128::from(*most)) {
+            Some(most) => Err(Reason::new(
+                Cause::OverAccountLimit,
+                format!("account {account} may pay at most {most} at once"),
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
 impl Controls {
     pub(super) fn end_of_day(&self) -> Time {
         let shift = DAY_MS - u64::from(self.limits.day_starts_ms);
@@ -99,9 +114,7 @@ impl Controls {
             (Some(Freeze::All), ..) | (Some(Freeze::Debits), _, ..0) | (Some(Freeze::Credits), _, 0..) => {
                 refuse(Cause::Frozen, "is frozen".into())
             }
-            (_, Limits { payment: Some(most), .. }, ..0) if paying > most.into() => {
-                refuse(Cause::OverAccountLimit, format!("may pay at most {most} at once"))
-            }
+            (.., ..0) if let Err(reason) = self.limits.check_payment(account, paying) => Err(reason),
             (_, Limits { day: Some(most), .. }, ..0) if day > most.into() => {
                 refuse(Cause::OverAccountLimit, format!("may pay at most {most} in a day"))
             }
@@ -139,6 +152,31 @@ pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) ->
 }
 
 impl Ledger {
+    /// An escrow sends a share of one try under each of its names for this ledger. An account's limit is for them all.
+    #[cold]
+    pub(super) fn check_with_twins(
+        &self,
+        own: &Connection,
+        number: u64,
+        share: &PackedShare,
+    ) -> Result<(), Objection> {
+        let mut paying = BTreeMap::<u64, i128>::new();
+        let twins =
+            self.connections.of_same_escrow(own).filter_map(|it| self.tries.hold((it.number, number)));
+        for it in
+            twins.flat_map(|held| held.share.moves).chain(share.debits().copied()).filter(|it| it.amount < 0)
+        {
+            *paying.entry(it.account).or_default() -= i128::from(it.amount);
+        }
+        share.debits().try_for_each(|it| {
+            let limits =
+                self.accounts.get(&it.account).and_then(|funds| funds.controls).unwrap_or_default().limits;
+            limits
+                .check_payment(it.account, paying[&it.account])
+                .map_err(|why| Objection::Declined(why.at(it.leg)))
+        })
+    }
+
     pub(super) fn show_controls(&self, account: u64) -> Result<AccountControls> {
         let Controls { frozen, closed, limits, paid_today, day_ends } =
             self.account(account)?.controls_today(account, &self.days.counted_at);

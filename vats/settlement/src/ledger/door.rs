@@ -5,7 +5,7 @@
 use vatkeep_sdk::{Eventual, caller, prelude::*};
 
 use super::{
-    Act, EscrowNo, Ledger, Mandate,
+    Act, EscrowNo, Ledger, Mandate, Terms,
     recovery::{IS_CLOSED, Lack},
 };
 use crate::{
@@ -157,6 +157,7 @@ impl Door {
     }
 }
 
+const MOST_STRANGERS_NAMES: usize = 16;
 const BY_GRANT: &str = "call this by its grant";
 
 impl Ledger {
@@ -165,8 +166,13 @@ impl Ledger {
         let (is_restored, address) = (epoch? > 0, &tie.0);
         let known = self.connections.get(tie);
         let is_same = known.as_ref().is_some_and(|it| it.identity == joiner.1);
-        let is_awaited_as =
-            |alias: &str| self.party().read(|party| party.waits_for(&(joiner.0.clone(), alias.to_owned())));
+        self.check_joiner(tie, &joiner, known.is_none())?;
+        // An escrow before version 0.6 is known only by its name.
+        let earlier = self.escrow_names.number(&joiner.0).filter(|_| !self.is_strangers(joiner.2.as_ref()));
+        let is_awaited_as = |alias: &str| {
+            earlier.is_some_and(|escrow| self.earlier.aliases.contains(&(escrow, alias.to_owned())))
+                && self.party().read(|party| party.waits_for(&(joiner.0.clone(), alias.to_owned())))
+        };
         // A book can overdraw an account, so no escrow may bring one about at an open ledger.
         let lacks_book = match known.as_ref().map(|it| it.lack) {
             Some(Lack::Mandate) => true,
@@ -215,6 +221,19 @@ impl Ledger {
         })
     }
 
+    /// Each connection is kept for ever, and awaited after a restore.
+    fn check_joiner(&self, (address, _): &Tie, Joiner(.., mandate): &Joiner, is_new: bool) -> Result<()> {
+        let terms = mandate.as_ref().map(|it| self.mandates.terms_for(it, || address.clone())).transpose()?;
+        if is_new && self.is_strangers(mandate.as_ref()) {
+            ensure!(terms != Some(Terms::nothing()), "the ledger refuses this member");
+            ensure!(
+                self.connections.of(address).len() < MOST_STRANGERS_NAMES,
+                "a member that may only pay in connects under at most {MOST_STRANGERS_NAMES} names"
+            );
+        }
+        Ok(())
+    }
+
     pub(super) fn admit(
         &mut self,
         tie: &Tie,
@@ -222,8 +241,10 @@ impl Ledger {
         last_try: u64,
     ) -> Result<()> {
         let known = self.connections.renew(tie, identity, &mandate, last_try);
-        let (escrow, lack) =
-            (self.meet_escrow(&escrow)?, if known.lack == Lack::Escrow { Lack::Nothing } else { known.lack });
+        let (escrow, lack) = (
+            self.meet_escrow(&escrow, &tie.0, mandate.as_ref())?,
+            if known.lack == Lack::Escrow { Lack::Nothing } else { known.lack },
+        );
         if known.lack == Lack::Escrow {
             self.recovery.adopt(known.number);
             self.note_orphans(known.number);
@@ -261,16 +282,5 @@ impl Ledger {
             (objections, Some(times)) => Some(wire::pack(&(objections, times))),
             (objections, None) => (!objections.is_empty()).then(|| wire::pack(&objections)),
         })
-    }
-
-    pub(super) fn meet_escrow(&mut self, name: &str) -> Result<EscrowNo> {
-        if let Some(number) = self.connections.escrow_number(name) {
-            return Ok(number);
-        }
-        check_name(name, "an escrow's")?;
-        self.counts.named_escrows += 1;
-        let number = self.counts.named_escrows;
-        self.connections.name_escrow(number, name);
-        Ok(number)
     }
 }

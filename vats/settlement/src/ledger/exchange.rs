@@ -40,12 +40,13 @@ impl Ledger {
                     self.reserve_try(&mut session, number, share, timeout_ms, is_firm, may_wait)
                 }
                 ItemOf::End { number, end, tag, share, .. } => {
-                    let held =
-                        self.tries.take_hold((session.connection.number, number), holds.next().flatten());
-                    if end == End::Committed {
-                        self.note_time(&session, &mut times, held.is_none().then_some((place, number)));
-                    }
-                    self.end_try(&mut session, number, held, end, tag, share)
+                    let name = (session.connection.number, number);
+                    self.take_hold_to_end(name, end, holds.next().flatten()).and_then(|held| {
+                        if end == End::Committed {
+                            self.note_time(&session, &mut times, held.is_none().then_some((place, number)));
+                        }
+                        self.end_try(&mut session, number, held, end, tag, share)
+                    })
                 }
                 ItemOf::Recall { owner, id, leg_count, terms } => {
                     self.recall_try(&mut session, &owner, &id, leg_count, terms).map_err(Objection::Refused)

@@ -67,7 +67,7 @@ impl Ledger {
         Held { share, since, first, .. }: Held,
     ) -> impl Iterator<Item = OpenHold> {
         let connection = self.connections.get(&self.connections.tie_of(name.0));
-        let escrow = connection.and_then(|it| self.connections.escrow_name(it.escrow));
+        let escrow = connection.and_then(|it| self.escrow_names.name(it.escrow));
         let escrow_lost = self.recovery.is_orphaned(name.0);
         let (legs, id) = (Some(share.whole().leg_count), String::from(share.id));
         (first..).zip(share.moves).map(move |(hold, Move { leg, account, amount })| {

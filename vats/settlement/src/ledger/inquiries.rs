@@ -2,12 +2,12 @@
 
 use vatkeep_sdk::{granted, prelude::*};
 
-use super::Ledger;
+use super::{Connection, Ledger};
 use crate::{
     Cause, PATIENCE,
     escrow::{EscrowAgent, EscrowAgentCalls},
     id::{Id, check_id},
-    party::GRANT,
+    party::{GRANT, Tie},
     wire::Objection,
 };
 
@@ -25,6 +25,28 @@ pub enum IdState {
 }
 
 impl Ledger {
+    /// The connections that may have made a line, which an escrow of this name did if that is known.
+    fn makers_of(&self, escrow: Option<&str>, line: u64) -> Vec<(Tie, Connection)> {
+        let escrow = match escrow {
+            Some(name) => self.escrow_names.number(name),
+            None => self.lines.reading().lines_from(line, 1).next().map(|it| it.escrow).filter(|it| *it > 0),
+        };
+        match escrow {
+            Some(escrow) => {
+                let all = self.escrow_names.address(escrow).map(|it| self.connections.of(&it));
+                all.into_iter().flatten().filter(|(_, it)| it.escrow == escrow).collect()
+            }
+            // One that was replaced can no longer say what it meant.
+            None if self.connections.has_replaced_one() => Vec::new(),
+            None => {
+                let may_have_line = |it: &Connection| {
+                    !self.is_strangers(it.mandate.as_ref()) || self.tries.last_try(it.number) > 0
+                };
+                self.connections.after(None).filter(|(_, it)| may_have_line(it)).collect()
+            }
+        }
+    }
+
     pub(super) fn state_of_id(&self, account: u64, id: &str) -> Result<IdState> {
         check_id(id)?;
         if !self.is_open() {
@@ -40,19 +62,10 @@ impl Ledger {
     }
 }
 
-/// If it is no longer known which escrow made the line, all that have the name must agree.
+/// If it is no longer known which escrow made the line, all that have made any must agree.
 pub(super) async fn locate(this: Ref<Ledger>, name: &str, escrow: Option<&str>, line: u64) -> Result<String> {
     let answers = this.read(|ledger| {
-        let escrow = match escrow {
-            Some(escrow) => ledger.connections.escrow_number(escrow),
-            None => {
-                ledger.lines.reading().lines_from(line, 1).next().map(|it| it.escrow).filter(|it| *it > 0)
-            }
-        };
-        // One that was replaced can no longer say what it meant.
-        let is_known = escrow.is_some() || !ledger.connections.has_replaced_one();
-        let own = ledger.connections.after(None);
-        let own = own.filter(|(_, it)| is_known && escrow.is_none_or(|escrow| it.escrow == escrow));
+        let own = ledger.makers_of(escrow, line).into_iter();
         Vec::from_iter(own.map(|((address, own_name), it)| {
             granted::<EscrowAgent>(&address, GRANT).with_expiry(PATIENCE).address_of(
                 name,

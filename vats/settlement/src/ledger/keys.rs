@@ -99,7 +99,7 @@ impl Ledger {
         match key {
             Some(Key::Try(name)) if self.tries.is_held(name) => return Err(under_way()),
             Some(Key::Hold(_, hold)) if self.earlier.holds.contains(&hold) => return Err(under_way()),
-            Some(Key::Try(name)) => return Err(Objection::Paid(self.connections.owner(name))),
+            Some(Key::Try(name)) => return Err(Objection::Paid(self.owner(name))),
             Some(Key::Hold(escrow, _)) => return Err(self.paid_earlier(escrow)),
             Some(Key::EarlierDeal) => return Err(other_arbiter()),
             Some(Key::Refunded) | None => {}
@@ -152,11 +152,14 @@ impl Ledger {
         self.keys.forgotten_items.insert(&(file, last), &first.unwrap_or(place));
     }
 
+    fn owner(&self, (connection, number): TryName) -> Owner {
+        let tie = self.connections.tie_of(connection);
+        let escrow = self.connections.get(&tie).and_then(|it| self.escrow_names.own_name(it.escrow, &tie.0));
+        Owner { escrow: escrow.unwrap_or_default(), attempt: Some((tie.0, number)) }
+    }
+
     pub(super) fn paid_earlier(&self, escrow: EscrowNo) -> Objection {
-        Objection::Paid(Owner {
-            escrow: self.connections.escrow_name(escrow).unwrap_or_default(),
-            attempt: None,
-        })
+        Objection::Paid(Owner { escrow: self.escrow_names.name(escrow).unwrap_or_default(), attempt: None })
     }
 
     pub(super) fn take_key(&mut self, id: &Id, account: u64, key: Key, is_deal: bool) {

@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::{self as rules, Books, Effect, Record, Step};
 
 use super::{
-    IS_CLOSED, Ledger,
+    IS_CLOSED, Ledger, Terms, TryName,
     keys::Key,
     migrate::STILL_READING,
     records::Held,
@@ -17,6 +17,8 @@ use crate::{
     wire::{End, Move, Objection, Owner},
 };
 
+const UNVOTED: &str = "the ledger's hook has not accepted it";
+
 /// A share for which the ledger has no hold.
 struct Unheld<'a> {
     ledger: &'a mut Ledger,
@@ -26,11 +28,15 @@ struct Unheld<'a> {
     is_deal: bool,
     is_firm: bool,
     may_wait: bool,
+    /// Its try holds one of its keys already, under another of the escrow's names for this ledger.
+    has_twin: bool,
+    /// The two together pass an account's limit.
+    is_over_with_twin: bool,
 }
 
 impl Unheld<'_> {
-    fn check_key(&self, &Move { leg, account, .. }: &Move) -> Result<(), Objection> {
-        let Self { ledger, session, number, share, is_deal, .. } = self;
+    fn check_key(&mut self, &Move { leg, account, .. }: &Move) -> Result<(), Objection> {
+        let Self { ledger, session, number, share, is_deal, has_twin, .. } = self;
         let refused = |reason: Reason| Objection::Refused(reason.at(leg));
         if ledger.only_debtor.is_some_and(|escrow| escrow != session.connection.escrow) {
             let why = "the ledger takes no payment through this escrow until an absent ledger has reported";
@@ -45,7 +51,10 @@ impl Unheld<'_> {
         };
         match ledger.check_key(&share.id, account, None, *is_deal) {
             Err(Objection::Declined(reason)) => Err(Objection::Declined(reason.at(leg))),
-            Err(Objection::Refused(_)) if is_own() => Ok(()),
+            Err(Objection::Refused(_)) if is_own() => {
+                *has_twin = true;
+                Ok(())
+            }
             Err(Objection::Refused(reason)) => Err(refused(reason)),
             other => other,
         }
@@ -68,11 +77,17 @@ impl Books for Unheld<'_> {
             ));
         }
         self.ledger.read_terms(self.session);
-        rules::weigh_keys(self.share.debits().map(|debit| self.check_key(debit)))
+        let share = self.share;
+        rules::weigh_keys(share.debits().map(|debit| self.check_key(debit)))
     }
 
     fn check_mandate(&self) -> Result<(), Reason> {
-        self.session.scope().map(drop)
+        match self.session.scope()? {
+            Some((name, terms)) if *terms == Terms::nothing() => {
+                Err(Reason::new(Cause::NotAllowed, format!("the mandate `{name}` allows nothing")))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_payers(&self) -> Result<(), Reason> {
@@ -82,10 +97,16 @@ impl Books for Unheld<'_> {
     }
 
     fn set_aside(&mut self) -> Result<(), Objection> {
-        let Self { ledger, session, share, is_firm, may_wait, .. } = self;
+        let Self { ledger, session, number, share, is_firm, may_wait, has_twin, is_over_with_twin, .. } =
+            self;
         let scope = session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
         ledger.check_deadline(share)?;
         ledger.check_doubtful(share)?;
+        if *has_twin {
+            ledger
+                .check_with_twins(&session.connection, *number, share)
+                .inspect_err(|_| *is_over_with_twin = true)?;
+        }
         if *may_wait {
             ledger.check_turn(share)?;
             session.stalled.check(share)?;
@@ -103,7 +124,7 @@ impl Books for Unheld<'_> {
     }
 
     fn is_behind_offers(&self) -> bool {
-        self.ledger.is_behind_offers(self.share)
+        !self.is_over_with_twin && self.ledger.is_behind_offers(self.share)
     }
 }
 
@@ -125,7 +146,17 @@ impl Ledger {
             let why = "the ledger has been given a currency; upgrade the escrow, and `connect` it again";
             return Err(Objection::Refused(Reason::new(Cause::LedgerUnavailable, why)));
         }
-        let mut unheld = Unheld { ledger: self, session, number, share: &share, is_deal, is_firm, may_wait };
+        let mut unheld = Unheld {
+            ledger: self,
+            session,
+            number,
+            share: &share,
+            is_deal,
+            is_firm,
+            may_wait,
+            has_twin: false,
+            is_over_with_twin: false,
+        };
         let Step { effect, answer } = rules::reserve(may_wait, &mut unheld);
         match effect {
             Some(Effect::Hold { is_screened }) => {
@@ -146,6 +177,9 @@ impl Ledger {
     #[cold]
     fn confirm_hold(&mut self, session: &mut Session, number: u64, is_deal: bool) -> Result<(), Objection> {
         let name = (session.connection.number, number);
+        if is_deal && self.has_yet_to_vote(name) {
+            return Err(Objection::Screening);
+        }
         let Step { effect, answer } = rules::confirm(is_deal, || self.standing(name));
         match effect {
             Some(Effect::Agree) => _ = self.tries.unscreened.remove(&name),
@@ -158,6 +192,20 @@ impl Ledger {
             other => assert!(other.is_none(), "a hold is only agreed to or declined"),
         }
         answer
+    }
+
+    /// For an escrow's word. The try's hold may have been `found` in a batch earlier in the message.
+    #[inline]
+    pub(super) fn take_hold_to_end(
+        &mut self,
+        name: TryName,
+        end: End,
+        found: Option<Held>,
+    ) -> Result<Option<Held>, Objection> {
+        if end == End::Committed && self.has_yet_to_vote(name) {
+            return Err(Objection::Refused(Reason::new(Cause::Screened, UNVOTED)));
+        }
+        Ok(self.tries.take_hold(name, found))
     }
 
     /// It is given the try's hold, if one could be taken.
@@ -181,6 +229,8 @@ impl Ledger {
             is_deal: false,
             is_firm: false,
             may_wait: false,
+            has_twin: false,
+            is_over_with_twin: false,
         });
         let Step { effect, answer } = rules::end(record, end, unheld.as_mut(), is_pruned);
         match (effect, held, share) {

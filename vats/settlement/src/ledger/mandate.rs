@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Acceptance, Act, Ledger, Recalled, migrate::too_old};
+use super::{Acceptance, Act, Connection, Ledger, Recalled, migrate::too_old};
 use crate::{
     Accounts, Cause, Decision, Drift, Page, Sketch,
     cause::Reason,
@@ -64,6 +64,9 @@ pub(super) struct Grant {
     /// How often it has been revoked. A connection that showed an earlier reference stays out after a renewal.
     #[serde(default, skip_serializing_if = "is_default")]
     pub generation: u32,
+    /// The only escrows that may use it, if it has been confined since it was last revoked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub users: Option<Vec<String>>,
 }
 
 /// A mandate, as the ledger's log has it.
@@ -88,7 +91,11 @@ pub(super) struct Sums {
 
 impl Grant {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, revoked: false, mandate: None, may_return: false, generation: 0 }
+        Self { terms, revoked: false, mandate: None, may_return: false, generation: 0, users: None }
+    }
+
+    fn admits(&self, escrow: impl FnOnce() -> String) -> bool {
+        self.users.as_ref().is_none_or(|users| users.contains(&escrow()))
     }
 
     fn state(&self) -> State {
@@ -99,6 +106,11 @@ impl Grant {
 }
 
 impl Terms {
+    /// Those of a member that is refused.
+    pub(super) fn nothing() -> Self {
+        Self { debit: Accounts(Vec::new()), credit: Some(Accounts(Vec::new())), limit: 0 }
+    }
+
     /// What either allows.
     pub(super) fn union(self, other: Self) -> Self {
         let credit = self.credit.zip(other.credit).map(|(own, other)| own.union(other));
@@ -208,11 +220,27 @@ impl Mandates {
         })
     }
 
-    pub fn terms_in_force(&self, name: &str, generation: Option<u32>) -> Result<Terms, Reason> {
+    fn in_force(&self, name: &str, generation: Option<u32>) -> Result<Grant, Reason> {
         let is_in_force =
             |grant: &Grant| !grant.revoked && generation.is_none_or(|it| it == grant.generation);
-        let terms = self.grants.get(name).filter(is_in_force).map(|grant| grant.terms);
-        terms.ok_or_else(|| Reason::new(Cause::NotAllowed, format!("the mandate `{name}` has been revoked")))
+        let grant = self.grants.get(name).filter(is_in_force);
+        grant.ok_or_else(|| Reason::new(Cause::NotAllowed, format!("the mandate `{name}` has been revoked")))
+    }
+
+    pub fn terms_in_force(&self, name: &str) -> Result<Terms, Reason> {
+        self.in_force(name, None).map(|grant| grant.terms)
+    }
+
+    /// What the escrow at an address may do under a mandate of this name and generation. Every use by an escrow asks here.
+    pub fn terms_for(
+        &self,
+        (name, generation): &(String, u32),
+        escrow: impl FnOnce() -> String,
+    ) -> Result<Terms, Reason> {
+        let grant = Some(self.in_force(name, Some(*generation))?).filter(|it| it.admits(escrow));
+        let withdrawn =
+            || Reason::new(Cause::NotAllowed, format!("the mandate `{name}` is for other escrows only"));
+        grant.map(|it| it.terms).ok_or_else(withdrawn)
     }
 
     /// The name and generation of a mandate that an escrow shows.
@@ -237,6 +265,12 @@ impl Mandates {
 }
 
 impl Ledger {
+    /// `None` if it has shown the ledger's root.
+    pub(super) fn terms_of(&self, connection: &Connection) -> Option<Result<Terms, Reason>> {
+        let escrow = || self.connections.tie_of(connection.number).0;
+        connection.mandate.as_ref().map(|mandate| self.mandates.terms_for(mandate, escrow))
+    }
+
     pub(super) fn give_mandate(
         &mut self,
         this: Ref<Self>,
@@ -292,8 +326,8 @@ impl Ledger {
         self.keep_mandate(name, grant);
     }
 
-    fn keep_mandate(&mut self, name: &str, grant: &Grant) {
-        self.keep_former_terms(name, Vec::from_iter(self.mandates.terms_in_force(name, None)));
+    pub(super) fn keep_mandate(&mut self, name: &str, grant: &Grant) {
+        self.keep_former_terms(name, Vec::from_iter(self.mandates.terms_in_force(name)));
         if let Some(earlier) =
             self.mandates.grants.get(name).and_then(|it| it.mandate).filter(|it| Some(*it) != grant.mandate)
         {
@@ -308,15 +342,13 @@ impl Ledger {
     /// From the log. What was given before a revocation had come back does not undo that.
     pub(super) fn restore_mandate(&mut self, name: &str, state: State) {
         let State { debit, credit, limit, revoked, may_return, generation } = state;
-        let (present, mandate) =
-            self.mandates.grants.get(name).map_or((0, None), |it| (it.generation, it.mandate));
+        let known = self.mandates.grants.get(name);
+        let present = known.as_ref().map_or(0, |it| it.generation);
         if revoked || generation >= present {
-            let (terms, mandate) =
-                (Terms { debit, credit, limit }, mandate.filter(|_| !revoked && generation == present));
-            self.keep_mandate(
-                name,
-                &Grant { terms, revoked, mandate, may_return, generation: generation.max(present) },
-            );
+            let same = known.filter(|_| !revoked && generation == present);
+            let (mandate, users) = same.map_or((None, None), |it| (it.mandate, it.users));
+            let (terms, generation) = (Terms { debit, credit, limit }, generation.max(present));
+            self.keep_mandate(name, &Grant { terms, revoked, mandate, may_return, generation, users });
         }
     }
 
@@ -331,7 +363,7 @@ impl Ledger {
         self.check_has_log()?;
         let grant = self.mandates.grant(name)?;
         let generation = grant.generation + u32::from(!grant.revoked);
-        let grant = Grant { revoked: true, mandate: None, may_return, generation, ..grant };
+        let grant = Grant { revoked: true, mandate: None, may_return, generation, users: None, ..grant };
         self.change_mandate(name, &grant);
         Ok(self.mandates.show(name, grant))
     }
@@ -410,7 +442,7 @@ impl Mandate {
         self.ledger.read(|ledger| {
             ledger.check_has_log()?;
             let name = self.name.as_deref().unwrap_or(OLD_TELLERS);
-            let scope = ledger.mandates.terms_in_force(name, None)?;
+            let scope = ledger.mandates.terms_in_force(name)?;
             let within = terms
                 .iter()
                 .copied()

@@ -5,6 +5,7 @@
 //! Each is stored under its member's ID, so it neither passes to a later member of that name nor is lost with the name.
 //!
 //! A mandate that is *shared* with an escrow comes before its member's. So a scheme's hubs have one limit between them.
+//! One that is *confined* serves only the escrows that it is shared with, whoever else has its reference.
 
 use vatkeep_sdk::{member, prelude::*};
 
@@ -40,12 +41,12 @@ pub(super) fn shown_name(stored: &str) -> String {
     named.filter(|it| it.len() <= crate::MAX_NAME_BYTES).unwrap_or_else(|| stored.to_owned())
 }
 
-fn nothing() -> Terms {
-    Terms { debit: Accounts(Vec::new()), credit: Some(Accounts(Vec::new())), limit: 0 }
-}
-
 fn terms_of(acceptance: Option<Acceptance>) -> Terms {
-    acceptance.map_or_else(nothing, |Acceptance { limit, credit }| Terms { credit, limit, ..nothing() })
+    acceptance.map_or_else(Terms::nothing, |Acceptance { limit, credit }| Terms {
+        credit,
+        limit,
+        ..Terms::nothing()
+    })
 }
 
 /// Changes the acceptance, and every mandate that follows it.
@@ -123,7 +124,7 @@ impl Ledger {
         check_name(name, "a member's")?;
         let main = mandate_name(name, "escrow")?;
         if !self.mandates.grants.contains(&main) {
-            self.give_mandate(this, main.clone(), nothing())?;
+            self.give_mandate(this, main.clone(), Terms::nothing())?;
         }
         self.mark_accepted(&main, false);
         let all = self
@@ -132,16 +133,18 @@ impl Ledger {
             .iter_from(&main)
             .map(|(name, _)| name)
             .take_while(|it| it.starts_with(&main));
-        let in_force = Vec::from_iter(all.filter(|name| self.mandates.terms_in_force(name, None).is_ok()));
-        in_force.into_iter().try_for_each(|name| self.give_mandate(this, name, nothing()).map(drop))
+        let in_force = Vec::from_iter(all.filter(|name| self.mandates.terms_in_force(name).is_ok()));
+        in_force.into_iter().try_for_each(|name| self.give_mandate(this, name, Terms::nothing()).map(drop))
     }
 
-    pub(super) fn share(&mut self, name: &str, escrows: &[String]) -> Result<()> {
+    /// If it `confines` the mandate, no other escrow may use that from now on.
+    pub(super) fn share(&mut self, name: &str, escrows: &[String], confines: bool) -> Result<()> {
         self.check_has_log()?;
         ensure!(escrows.len() <= MOST_SHARERS, "give at most {MOST_SHARERS} escrows in one call");
         let name = self.mandates.stored_name(name)?;
-        let mandate = (name.clone(), self.mandates.grant(&name)?.generation);
-        self.mandates.terms_in_force(&name, None)?;
+        let grant = self.mandates.grant(&name)?;
+        self.mandates.terms_in_force(&name)?;
+        let mandate = (name, grant.generation);
         for escrow in escrows {
             crate::party::check_address(escrow)?;
             if self.mandates.shared.get(escrow).as_ref() != Some(&mandate) {
@@ -149,25 +152,48 @@ impl Ledger {
                 self.log(&Act::Share(escrow.clone(), mandate.clone()));
             }
         }
+        let Some(mut users) = confines.then(Vec::new).or_else(|| grant.users.clone()) else { return Ok(()) };
+        users.extend_from_slice(escrows);
+        users.sort_unstable();
+        users.dedup();
+        ensure!(users.len() <= MOST_SHARERS, "a mandate is confined to at most {MOST_SHARERS} escrows");
+        if grant.users.as_ref() != Some(&users) {
+            self.log(&Act::Confine(mandate.clone(), users.clone()));
+            self.confine(&mandate, users);
+        }
         Ok(())
+    }
+
+    pub(super) fn confine(&mut self, (name, generation): &(String, u32), users: Vec<String>) {
+        if let Some(mut grant) = self.mandates.grants.get(name).filter(|it| it.generation == *generation) {
+            grant.users = Some(users);
+            self.keep_mandate(name, &grant);
+        }
+    }
+
+    /// Whether it is a member's that may only pay in. The operator may never have heard of its escrow.
+    pub(super) fn is_strangers(&self, mandate: Option<&(String, u32)>) -> bool {
+        let grant =
+            mandate.filter(|it| it.0.starts_with(PREFIX)).and_then(|it| self.mandates.grants.get(&it.0));
+        grant.is_some_and(|it| it.terms.debit.0.is_empty())
     }
 
     /// The mandate of the vat at this address.
     pub(super) fn mandate_for(&mut self, this: Ref<Self>, address: &str) -> Result<Ref<Mandate>> {
         self.check_has_log().map_err(|error| Cause::LedgerUnavailable.refusal(error.message()))?;
-        if let Some((name, generation)) = self.mandates.shared.get(address)
-            && let Ok(terms) = self.mandates.terms_in_force(&name, Some(generation))
+        if let Some(mandate) = self.mandates.shared.get(address)
+            && let Ok(terms) = self.mandates.terms_for(&mandate, || address.to_owned())
         {
-            return self.give_mandate(this, name, terms);
+            return self.give_mandate(this, mandate.0, terms);
         }
         let (id, vat) = address.split_once('/').ok_or("that is no address")?;
         let name = mandate_name(id, vat)?;
         let is_new = !self.mandates.grants.contains(&name);
         let terms = match is_new {
-            false => self.mandates.terms_in_force(&name, None).ok(),
+            false => self.mandates.terms_in_force(&name).ok(),
             true => (vat == "escrow").then(|| terms_of(self.mandates.acceptance.get(&0))),
         };
-        match terms.filter(|terms| *terms != nothing()) {
+        match terms.filter(|terms| *terms != Terms::nothing()) {
             Some(terms) => {
                 if is_new {
                     self.mark_accepted(&name, true);

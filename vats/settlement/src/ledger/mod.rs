@@ -20,6 +20,7 @@ mod lines;
 mod mandate;
 mod members;
 mod migrate;
+mod names;
 mod offers;
 mod overdue;
 mod packed;
@@ -50,6 +51,7 @@ pub use mandate::{Mandate, MandateCalls, Position, Terms};
 pub use members::Acceptance;
 use migrate::{Caller, EarlierRows, LedgerV1, PutBack, Reserved, too_old};
 pub use migrate::{Earlier, Hold, HoldCalls, HoldResolution, Recalled, Standing, Trace};
+use names::EscrowNames;
 use offers::Offers;
 use overdue::HoldAlarms;
 use records::{Tries, TryName};
@@ -102,6 +104,9 @@ pub struct Ledger {
     #[section]
     #[serde(skip)]
     offers: Offers,
+    #[section]
+    #[serde(skip)]
+    escrow_names: EscrowNames,
     #[map(name = "clocks")]
     clocks: Map<u8, crate::retention::Lead>,
     /// One row. Every crank reads the root, and few need these.
@@ -450,7 +455,14 @@ impl Ledger {
     /// Lets the escrows at these addresses fetch a mandate for themselves, until it is revoked. They share its limit.
     pub async fn share_mandate(this: Ref<Self>, name: String, escrows: Vec<String>) -> Result<()> {
         party::await_log(this).await;
-        this.update(|ledger| ledger.share(&name, &escrows))?;
+        this.update(|ledger| ledger.share(&name, &escrows, false))?;
+        recorded(this).await
+    }
+
+    /// As `share_mandate`, and no other escrow can use the mandate any more, even if it has connected. Open holds still end.
+    pub async fn confine_mandate(this: Ref<Self>, name: String, escrows: Vec<String>) -> Result<()> {
+        party::await_log(this).await;
+        this.update(|ledger| ledger.share(&name, &escrows, true))?;
         recorded(this).await
     }
 
@@ -513,7 +525,7 @@ impl Ledger {
     pub fn successor_of(&mut self, this: Ref<Self>, given: Ref) -> Result<Option<Ref<Mandate>>> {
         let unknown = "the ledger cannot tell whether a mandate was renewed in its place";
         let name = self.mandates.revoked.get(&given).ok_or(unknown)?;
-        let in_force = name.and_then(|name| Some((self.mandates.terms_in_force(&name, None).ok()?, name)));
+        let in_force = name.and_then(|name| Some((self.mandates.terms_in_force(&name).ok()?, name)));
         in_force.map(|(terms, name)| self.give_mandate(this, name, terms)).transpose()
     }
 
@@ -726,8 +738,8 @@ impl Ledger {
     /// Those that are connected under a mandate that is in force.
     pub fn escrows(&self, after: Option<Tie>, limit: Option<usize>) -> Page<mandate::User, Tie> {
         Page::of(self.connections.after(after.as_ref()), limit, |(escrow, _), connection| {
-            let (name, generation) = connection.mandate?;
-            self.mandates.terms_in_force(&name, Some(generation)).ok()?;
+            self.terms_of(&connection)?.ok()?;
+            let (name, _) = connection.mandate?;
             Some(mandate::User { escrow: escrow.clone(), mandate: members::shown_name(&name) })
         })
     }

@@ -10,7 +10,7 @@ use vatkeep_settlement_core::ledger::Record;
 
 use super::{
     ConnectionNo,
-    batch::{Batch, Ends, MOST_SHARE_BYTES, Shares, Tip},
+    batch::{Batch, Ends, MOST_SHARE_BYTES, SharedBatch, Shares, Tip},
     screening::Unscreened,
     share::PackedShare,
 };
@@ -190,7 +190,7 @@ impl Tries {
     }
 
     /// For a try that no batch in hand spans: the open one that has it.
-    fn read_open(&self, name @ (connection, number): TryName) -> Option<Batch> {
+    fn read_open(&self, name @ (connection, number): TryName) -> Option<SharedBatch> {
         let tip = self.tip(connection);
         let (last, ends) = match tip.find(number) {
             Some((last, ended)) => (last, self.open_batches.get(&((connection, last), ended)).expect(WHOLE)),
@@ -200,8 +200,12 @@ impl Tries {
                 next.filter(|((its, _), _)| its.0 == connection).map(|((its, _), ends)| (its.1, ends))?
             }
         };
-        Some(Batch { shares: self.batches.get(&(connection, last)).expect(WHOLE), ends })
-            .filter(|it| it.place_of(number).is_some())
+        Some(self.with_shares((connection, last), ends)).filter(|it| it.place_of(number).is_some())
+    }
+
+    /// A crank reads a batch's shares once, however many of its tries it looks up.
+    fn with_shares(&self, name: TryName, ends: Ends) -> SharedBatch {
+        Batch { shares: self.batches.shared(&name).expect(WHOLE), ends }
     }
 
     fn with_ends(&self, name: TryName, shares: Shares) -> Batch {
@@ -210,20 +214,32 @@ impl Tries {
         Batch { shares, ends }
     }
 
-    fn with_held<R>(&self, name: TryName, look: impl Fn(&Batch, usize) -> R) -> Option<R> {
-        let look = |batch: &Batch| {
-            batch.place_of(name.1).filter(|nth| batch.is_held(*nth)).map(|nth| look(batch, nth))
-        };
-        self.in_hand(name).map_or_else(|| look(&self.read_open(name)?), |(_, batch)| look(batch))
+    fn is_held_in_batch(&self, name: TryName) -> bool {
+        match self.in_hand(name) {
+            Some((_, batch)) => batch.place_of_hold(name.1).is_some(),
+            None => self.read_open(name).is_some_and(|it| it.place_of_hold(name.1).is_some()),
+        }
+    }
+
+    fn hold_in_batch(&self, name: TryName) -> Option<Held> {
+        match self.in_hand(name) {
+            Some((_, batch)) => Some(batch.hold(batch.place_of_hold(name.1)?)),
+            None => self.read_open(name).and_then(|it| Some(it.hold(it.place_of_hold(name.1)?))),
+        }
     }
 
     fn ended_in_batch(&self, name @ (connection, number): TryName) -> Option<Ended> {
-        let look = |batch: &Batch| batch.ended(batch.place_of(number)?);
         if let Some((_, batch)) = self.in_hand(name) {
-            return look(batch);
+            return batch.ended(batch.place_of(number)?);
         }
-        let next = (number <= self.tip(connection).last).then(|| rows_of(&self.batches, name).next());
-        next.flatten().and_then(|(last, shares)| look(&self.with_ends((connection, last), shares)))
+        if number > self.tip(connection).last {
+            return None;
+        }
+        let batch = self.read_open(name).or_else(|| {
+            let (last, ends) = rows_of(&self.closed_batches, name).next()?;
+            Some(self.with_shares((connection, last), ends))
+        })?;
+        batch.ended(batch.place_of(number)?)
     }
 }
 
@@ -234,11 +250,11 @@ impl Tries {
         let tip = self.hand_of(connection).map(|hand| &hand.tip);
         let may_be_apart = tip.and_then(|tip| tip.last_apart).is_none_or(|last| number <= last);
         may_be_apart && self.held.contains(&name)
-            || tip.is_none_or(|tip| number <= tip.last) && self.with_held(name, |_, _| ()).is_some()
+            || tip.is_none_or(|tip| number <= tip.last) && self.is_held_in_batch(name)
     }
 
     pub fn hold(&self, name: TryName) -> Option<Held> {
-        self.held.get(&name).map(|row| Held::from_row(&row)).or_else(|| self.with_held(name, Batch::hold))
+        self.held.get(&name).map(|row| Held::from_row(&row)).or_else(|| self.hold_in_batch(name))
     }
 
     pub fn ended(&self, name: TryName) -> Option<Ended> {
@@ -276,7 +292,7 @@ impl Tries {
     pub fn holds_from(&self, from: TryName) -> impl Iterator<Item = (TryName, Held)> {
         assert!(self.hand.is_none(), "a listing sees no batch in hand");
         let batched = self.open_batches.iter_from(&(from, 0)).flat_map(move |((name, _), ends)| {
-            let batch = Batch { shares: self.batches.get(&name).expect(WHOLE), ends };
+            let batch = self.with_shares(name, ends);
             (0..batch.len()).filter_map(move |nth| {
                 let its = (name.0, batch.number(nth));
                 (its >= from && batch.is_held(nth)).then(|| (its, batch.hold(nth)))
@@ -292,7 +308,7 @@ impl Tries {
         let (start, mut shares, mut rows) = (pack(&Start(id.clone())), Vec::new(), 0..MOST_SEARCHED);
         for ((name, _), ends) in self.open_batches.iter() {
             rows.next()?;
-            let batch = Batch { shares: self.batches.get(&name).expect(WHOLE), ends };
+            let batch = self.with_shares(name, ends);
             let is_its = |nth: &usize| batch.is_held(*nth) && batch.entry(*nth).starts_with(&start);
             shares.extend((0..batch.len()).filter(is_its).map(|nth| batch.share(nth)));
         }
@@ -319,17 +335,18 @@ impl Tries {
         merge(merge(holds, ends), batched)
     }
 
-    /// A map is read only forwards, and to store this would cost every batch a write. So it is found by halving.
+    /// A map is read only forwards, and to store this would cost every batch a write. So it is found in steps that double, and
+    /// then halve. Each reads a row, which may be the next connection's, so their count must follow this one's tries.
     pub fn last_try(&self, connection: ConnectionNo) -> u64 {
         let mut last = self.last_forgotten(connection).max(self.tip(connection).last);
         for rows in [&self.ended, &self.held] {
-            let (mut from, mut most) = (last.saturating_add(1), u64::MAX);
+            let (mut step, mut most) = (1_u64, u64::MAX);
             while last < most {
+                let from = last + step.min((most - last).div_ceil(2));
                 match rows_of(rows, (connection, from)).next() {
-                    Some((number, _)) => last = number,
+                    Some((number, _)) => (last, step) = (number, step.saturating_mul(2)),
                     None => most = from - 1,
                 }
-                from = most - (most - last) / 2;
             }
         }
         last
@@ -400,14 +417,13 @@ impl Tries {
         let (place, batch) = match self.in_hand(name) {
             Some(found) => found,
             None => {
-                let batch = self
-                    .read_open(name)
-                    .filter(|it| it.place_of(name.1).is_some_and(|nth| it.is_held(nth)))?;
+                let batch =
+                    Batch::from(self.read_open(name).filter(|it| it.place_of_hold(name.1).is_some())?);
                 let batches = &mut self.hand(name.0).batches;
                 (batches.len(), &batches.push_mut(InHand { stored: Some(batch.ended_count()), batch }).batch)
             }
         };
-        let nth = batch.place_of(name.1).filter(|nth| batch.is_held(*nth))?;
+        let nth = batch.place_of_hold(name.1)?;
         Some(Held { place: Some((place, nth)), ..batch.hold(nth) })
     }
 

@@ -1,7 +1,8 @@
 //! Asking the bank's own vat, its *hook*, whether to take a settlement.
 //!
 //! The ledger holds the share in its turn, as recovery needs, but does not vote. The escrow then asks for the vote in a call of
-//! its own, so a slow hook holds up nothing else in the batch. Until it has voted, the ledger never reports the hold as agreed.
+//! its own, so a slow hook holds up nothing else in the batch. Until it has voted, the ledger never reports the hold as agreed,
+//! and does not commit it, whatever the escrow sends.
 
 use vatkeep_sdk::{granted, prelude::*};
 use vatkeep_settlement_core::ledger::{self as rules, Effect, Step};
@@ -221,6 +222,12 @@ impl Ledger {
     pub(super) fn put_off_vote(&mut self, name: TryName, timeout_ms: Option<u64>) {
         let due = Moment(Moment::now().0.saturating_add(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)));
         self.tries.unscreened.insert(&name, &Unscreened { history: incarnation(), due });
+    }
+
+    /// Whether it surely has not voted on a hold. Of one from before a restore, it cannot tell.
+    #[inline]
+    pub(super) fn has_yet_to_vote(&self, name: TryName) -> bool {
+        self.has_rare_rows && self.tries.unscreened.get(&name).is_some_and(|it| it.history == incarnation())
     }
 
     fn awaiting_vote(&self, tie: &Tie, number: u64) -> Result<(Connection, Held, Moment)> {

@@ -77,7 +77,7 @@ impl Names {
     ) -> (Option<&String>, Option<&Tie>) {
         let (name, tie) = self.0.entry((escrow, connection)).or_insert_with(|| {
             (
-                ledger.connections.escrow_name(escrow),
+                ledger.escrow_names.name(escrow),
                 (connection > 0).then(|| ledger.connections.tie_of(connection)),
             )
         });

@@ -78,8 +78,8 @@ impl Ledger {
     }
 
     pub(super) fn read_terms(&self, session: &mut Session) {
-        if let (None, Some((name, generation))) = (&session.terms, &session.connection.mandate) {
-            session.terms = Some(self.mandates.terms_in_force(name, Some(*generation)));
+        if session.terms.is_none() {
+            session.terms = self.terms_of(&session.connection);
         }
     }
 
@@ -277,6 +277,10 @@ impl Ledger {
         mut terms: Vec<(u64, i64)>,
     ) -> Result<(), Reason> {
         self.read_terms(session);
+        if terms.is_empty() {
+            return Err(other_legs());
+        }
+        terms.sort_unstable();
         if let Some((name, scope)) = session.scope()? {
             let others = LazyCell::new(|| self.scopes_of_escrow(&session.connection));
             for &(account, amount) in &terms {
@@ -285,12 +289,11 @@ impl Ledger {
             }
         }
         let mut paid = match &owner.attempt {
-            Some((address, number)) => self.paid_by_try(address, *number, id, leg_count)?,
+            Some((address, number)) => self.paid_by_try(address, *number, id, leg_count, &terms)?,
             None => self.paid_by_marks(&owner.escrow, id, leg_count, &terms)?,
         };
         paid.sort_unstable();
-        terms.sort_unstable();
-        match paid == terms && !terms.is_empty() {
+        match paid == terms {
             true => Ok(()),
             false if self.is_whole() => Err(other_legs()),
             false => Err(Reason::new(Cause::UnderWay, "which a restored ledger may have yet to get back")),
@@ -299,12 +302,11 @@ impl Ledger {
 
     /// The terms under each name that a connection's escrow has for this ledger.
     fn scopes_of_escrow(&self, own: &Connection) -> Vec<Terms> {
-        let all = self.connections.of(&self.connections.tie_of(own.number).0).into_iter().map(|(_, it)| it);
-        let scope = |it: Connection| match it.mandate {
-            Some((name, generation)) => self.mandates.terms_in_force(&name, Some(generation)).ok(),
+        let scope = |it: Connection| match self.terms_of(&it) {
+            Some(terms) => terms.ok(),
             None => Some(Terms { debit: Accounts::all(), credit: None, limit: u64::MAX }),
         };
-        all.filter(|it| it.number > 0 && it.identity == own.identity).filter_map(scope).collect()
+        self.connections.of_same_escrow(own).filter_map(scope).collect()
     }
 
     fn paid_by_try(
@@ -313,7 +315,12 @@ impl Ledger {
         number: u64,
         id: &Id,
         leg_count: u32,
+        sorted_terms: &[(u64, i64)],
     ) -> Result<Vec<(u64, i64)>, Reason> {
+        let is_asked_about = |share: &PackedShare| {
+            share.id == *id
+                && share.moves.iter().all(|it| sorted_terms.binary_search(&(it.account, it.amount)).is_ok())
+        };
         let mut paid = Vec::new();
         for (_, connection) in self.connections.of(address) {
             let name = (connection.number, number);
@@ -325,7 +332,7 @@ impl Ledger {
                 }
                 Some(Ended { share, .. }) if share.id == *id => return Err(other_legs()),
                 Some(_) => {}
-                None if self.tries.hold(name).is_some_and(|held| held.share.id == *id) => {
+                None if self.tries.hold(name).is_some_and(|held| is_asked_about(&held.share)) => {
                     return Err(still_held());
                 }
                 None if self.tries.is_forgotten(name) => return Err(pruned()),

@@ -55,7 +55,7 @@ impl Ledger {
                 }
                 None if self.earlier.may_lack(&session.connection) => self.recovery.list_conflict(&format!(
                     "the escrow {} has commits that are older than this ledger's first line, which were not applied",
-                    self.connections.escrow_name(escrow).unwrap_or_default()
+                    self.escrow_names.name(escrow).unwrap_or_default()
                 )),
                 _ => {}
             }

@@ -151,7 +151,7 @@ impl Ledger {
     pub(in crate::ledger) fn show_hold(&self, hold: u64, open: Reserved) -> OpenHold {
         let Reserved { id, leg, account, amount, since, witness, escrow, legs, is_orphan, .. } = open;
         let (escrow, escrow_lost) =
-            (self.connections.escrow_name(escrow), is_orphan || self.earlier.lost_escrows.contains(&witness));
+            (self.escrow_names.name(escrow), is_orphan || self.earlier.lost_escrows.contains(&witness));
         OpenHold { hold, id: id.into(), leg, account, amount, since, escrow, escrow_lost, legs }
     }
 

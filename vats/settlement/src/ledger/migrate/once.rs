@@ -239,8 +239,7 @@ impl Ledger {
         };
         let mut traces: BTreeMap<_, _> =
             self.unnamed_marks(id).into_iter().map(trace).filter(may_be_its).collect();
-        let key =
-            self.connections.escrow_number(escrow).map(|escrow| self.key(LegName { escrow, id, leg: 0 }));
+        let key = self.escrow_names.number(escrow).map(|escrow| self.key(LegName { escrow, id, leg: 0 }));
         let named = key.and_then(|key| self.earlier.marks.get(&key)).into_iter().flatten().map(trace);
         traces.extend(named.map(|(leg, trace)| (leg, Trace { named: true, ..trace })));
         Ok(traces.into_values().collect())

@@ -38,7 +38,7 @@ impl Ledger {
                 check_name(currency, "a currency's")?;
                 if ledger.currency.is_none()
                     && ledger.keeps_keys
-                    && (!ledger.connections.is_empty() || !ledger.is_whole())
+                    && (ledger.connections.count() > 0 || !ledger.is_whole())
                 {
                     ledger.note_late_currency();
                     ledger.log(&Act::LateCurrency);
@@ -119,7 +119,7 @@ impl Ledger {
 
     /// Returns whether nothing is left to do.
     pub(in crate::ledger) fn upkeep_slice(&mut self) -> bool {
-        self.count_offers() && self.mark_slice()
+        self.check_names() && self.count_offers() && self.mark_slice()
     }
 
     fn mark_slice(&mut self) -> bool {

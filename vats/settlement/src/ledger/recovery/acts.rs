@@ -73,6 +73,8 @@ pub(crate) enum Act {
     Share(String, (String, u32)),
     /// Accounts with their own balances.
     OpenListed(Vec<(u64, i64)>, Time),
+    /// The name and generation of a mandate, and the only escrows that may use it.
+    Confine((String, u32), Vec<String>),
 }
 
 impl From<Note> for Act {
@@ -117,6 +119,7 @@ impl Ledger {
             }
             Act::Accepted(name, is_accepted) => self.mandates.accepted.insert(&name, &is_accepted),
             Act::Share(escrow, mandate) => self.mandates.shared.insert(&escrow, &mandate),
+            Act::Confine(mandate, users) => self.confine(&mandate, users),
             Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
             Act::Control(account, control) => {

@@ -68,12 +68,8 @@ impl LedgerAgent {
     /// `None` unless the calling escrow may debit the account.
     pub fn id_state(&self, name: String, account: u64, id: String) -> Result<Option<IdState>> {
         self.serve(name, None, |ledger, _, connection| {
-            let may_debit = connection.mandate.is_none_or(|(name, generation)| {
-                ledger
-                    .mandates
-                    .terms_in_force(&name, Some(generation))
-                    .is_ok_and(|it| it.debit.contains(account))
-            });
+            let terms = ledger.terms_of(&connection);
+            let may_debit = terms.is_none_or(|terms| terms.is_ok_and(|it| it.debit.contains(account)));
             may_debit.then(|| ledger.state_of_id(account, &id)).transpose()
         })
     }

@@ -96,10 +96,10 @@ impl Ledger {
         run: Vec<Booked>,
         dates: &Dates,
     ) -> Result<Option<String>> {
-        let scope = connection.mandate.as_ref().map(|(name, generation)| {
-            let present = self.mandates.terms_in_force(name, Some(*generation));
-            Vec::from_iter(present.into_iter().chain(self.mandates.former_terms(name)))
-        });
+        let scope =
+            connection.mandate.as_ref().zip(self.terms_of(&connection)).map(|((name, _), present)| {
+                Vec::from_iter(present.into_iter().chain(self.mandates.former_terms(name)))
+            });
         let (mut session, mut fetched, mut lack) = (self.begin_session(connection), 0, None);
         let before = session.sums;
         for entry in &run {
@@ -186,10 +186,13 @@ impl Ledger {
             Booked::End { number, end, tag } | Booked::Try { number, end: Some((end, tag)), .. }
                 if let Some(Held { share, .. }) = self.tries.hold(name(number)) =>
             {
+                let held = self.take_hold_to_end(name(number), end, None);
+                let held = held.map_err(|_| {
+                    format!("its book commits `{}`, on which the ledger has not voted", share.id)
+                })?;
                 if end == End::Committed {
                     self.claim_keys(name(number), &share, false);
                 }
-                let held = self.tries.take_hold(name(number), None);
                 _ = self.end_try(session, number, held, end, tag, None);
                 self.review_funds(&share.moves);
                 return Ok(true);

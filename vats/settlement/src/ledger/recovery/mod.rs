@@ -150,7 +150,7 @@ impl Role for Ledger {
             (self.earlier.since.get(&0) == Some(Time::NEVER), self.party().read(Party::is_vouched_for));
         let is_awaited = |escrow| !is_complete || !is_vouched_for && !met.contains(&escrow);
         for ((escrow, alias), ()) in self.earlier.aliases.iter().filter(|(key, ())| is_awaited(key.0)) {
-            let tie = (self.connections.escrow_name(escrow).unwrap_or_default(), alias);
+            let tie = (self.escrow_names.name(escrow).unwrap_or_default(), alias);
             self.party().update(|party| party.wait_for(&tie, EARLIER));
         }
         None
@@ -335,7 +335,7 @@ impl Ledger {
 
     /// `party` is an address, or the name of an escrow of version 0.5. Returns whether the ledger knows it.
     fn part_with(&mut self, party: &str) -> bool {
-        let (connections, earlier) = (self.connections.of(party), self.connections.escrow_number(party));
+        let (connections, earlier) = (self.connections.of(party), self.escrow_names.number(party));
         let is_known = !connections.is_empty() || earlier.is_some();
         for (tie, connection) in connections {
             self.recovery.orphaned.insert(&connection.number, &connection.escrow);
@@ -352,7 +352,7 @@ impl Ledger {
         let aliases = self.earlier.aliases.iter_from(&(escrow, String::new())).map(|(key, ())| key);
         for key in Vec::from_iter(aliases.take_while(|key| key.0 == escrow).filter(|key| is_over(&key.1))) {
             self.earlier.aliases.remove(&key);
-            let tie = (self.connections.escrow_name(escrow).unwrap_or_default(), key.1);
+            let tie = (self.escrow_names.name(escrow).unwrap_or_default(), key.1);
             self.party().update(|party| party.end_wait(&tie));
         }
     }
