@@ -171,6 +171,10 @@ impl Screen {
         }
         if let Some(earlier) = self.agreements.get(id) {
             if earlier.until > now() {
+                // Version 0.7 kept a leg's ledger only in the memo.
+                if earlier.until == until && are_placed(&earlier.legs, legs) {
+                    self.agreements.insert(id, &Agreement { legs: legs.to_vec(), ..earlier });
+                }
                 return;
             }
             self.by_end.remove(&(earlier.until, id.to_owned()));
@@ -236,6 +240,14 @@ impl Screen {
             is_whole.0
         })
     }
+}
+
+/// Whether the `later` legs differ only in giving ledgers that the others leave out.
+fn are_placed(legs: &[Agreed], later: &[Agreed]) -> bool {
+    let is_same = |(leg, later): (&Agreed, &Agreed)| {
+        *later == Agreed { ledger: leg.ledger.clone().or(later.ledger.clone()), ..leg.clone() }
+    };
+    legs != later && legs.len() == later.len() && legs.iter().zip(later).all(is_same)
 }
 
 async fn send_memo(ledgers: BTreeSet<String>, method: &str, memo: (&str, &str, Time)) -> Result<()> {

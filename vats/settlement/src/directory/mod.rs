@@ -115,8 +115,11 @@ impl Directory {
     }
 
     pub fn recovery(&self) -> Recovery {
-        let waits_for =
-            self.unheard.iter().take(Recovery::NAMED).map(|(party, why)| Awaited { party, name: None, why });
+        let waits_for = self.unheard.iter().take(Recovery::NAMED).sliced().map(|(party, why)| Awaited {
+            party,
+            name: None,
+            why,
+        });
         Recovery { open: self.is_open(), waits_for: waits_for.collect(), ..Recovery::default() }
     }
 

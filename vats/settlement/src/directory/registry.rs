@@ -211,10 +211,13 @@ impl Directory {
         if page.first < entry.acts && !self.logs.contains(&key) {
             (entry.acts, entry.whole_in) = (0, 0);
         } else if page.first <= entry.acts {
-            let later = self.logs.iter_from(&key).map(|(key, _)| key);
-            let replaced: Vec<_> =
-                later.take_while(|(its, first)| its == party && *first < page.end()).collect();
-            replaced.iter().for_each(|key| _ = self.logs.remove(key));
+            // Acts may have been struck, so that a page takes the place of any number.
+            let most = page_of(10 * MOST_REPLACED);
+            if self.logs.remove_range(&key, &(party.to_owned(), page.end()), most) == most {
+                (entry.acts, entry.whole_in) = (page.first, 0);
+                self.entries.insert(party, &entry);
+                return Ok(entry.acts);
+            }
             if page.count > 0 {
                 self.logs.insert(&key, page);
             }
@@ -234,7 +237,7 @@ impl Directory {
             old.map_while(|((its, first), old)| (its == party && first < page.end()).then_some((first, old)));
         let (mut firsts, mut last, mut bytes) = (Vec::new(), None, 0);
         for (first, old) in old {
-            if firsts.len() == MOST_REPLACED || bytes > MOST_REPLACED << 10 {
+            if firsts.len() == MOST_REPLACED || bytes > MOST_REPLACED << 10 || last.is_some() && is_spent() {
                 return Ok(Rewritten::TooMany { until: first });
             }
             bytes += old.sealed.len();
@@ -242,7 +245,7 @@ impl Directory {
             last = Some(old);
         }
         ensure!(firsts.first() == Some(&page.first), "no page of its log begins there");
-        firsts.into_iter().for_each(|first| _ = self.logs.remove(&key(first)));
+        self.logs.set_many(firsts.into_iter().map(|first| (key(first), None::<LogPage>)));
         // Its party skips what it has of a page already.
         last.filter(|it| it.end() > page.end()).inspect(|it| self.logs.insert(&key(page.end()), it));
         self.logs.insert(&key(page.first), page);

@@ -47,7 +47,9 @@ impl Call {
                 Some(Self { after: Some(roll.ties.into_iter().next_back()?.0), failures: 0, ..self })
             }
             Err(error) => {
-                this.update(|directory| directory.unheard.insert(&self.party, &error.message().to_owned()));
+                this.update(|directory| {
+                    directory.unheard.insert(&self.party, &party::shortened(error.message()))
+                });
                 pause(self.failures).await;
                 Some(Self { failures: self.failures + 1, ..self })
             }

@@ -72,6 +72,11 @@ impl Dating {
         self.logged_floor.get(&0).map_or(Time(0), |floor| Time(floor.0 + 1)).max(self.earliest_date())
     }
 
+    /// In any history that it knows of.
+    pub fn latest_floor(&self) -> Time {
+        Time(self.earliest_new_date().0.saturating_sub(1))
+    }
+
     fn note_logged(&mut self, floor: Time) {
         self.logged_floor.insert(&0, &self.logged_floor.get(&0).unwrap_or_default().max(floor));
     }
@@ -110,6 +115,7 @@ pub(super) async fn balance_after(this: Ref<Ledger>, account: u64, time: Time) -
 impl Ledger {
     /// Also returns the floor, if the answer rests on it and the directory may lack it.
     fn raise_floor(&mut self, account: u64, time: Time) -> Result<(i64, Option<Time>)> {
+        self.check_open()?;
         let balance = self.account(account)?.show(account).balance;
         self.dating.check_known(time)?;
         if (self.dating.earliest_new_date()..now()).contains(&time) {

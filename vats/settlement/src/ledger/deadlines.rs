@@ -1,35 +1,141 @@
 //! The deadline of a payment with details, whose reference is `HASH~DEADLINE~details`.
 //!
-//! A ledger holds nothing for one whose deadline is before the [time of its next line](super::dates). So once that has a floor,
-//! a payment that has neither a hold nor a line here can never commit, through any escrow, and whatever their clocks say.
+//! A bank may call such a payment off only if it can never commit, through any escrow, and whatever any clock says later. So it
+//! has the ledger *bar* that ID with that deadline. A bar shuts out nothing else, so a wrong clock does no lasting harm.
+//!
+//! A bank before version 0.8 has the ledger [pass] all deadlines up to its clock's time, by the floor of its [lines](super::dates).
+//! That floor counts until a bank says that it needs it no more.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Ledger, dates::balance_after, share::PackedShare};
-use crate::{Cause, cause::Reason, wire::Objection};
+use super::{Act, Ledger, dates::balance_after, share::PackedShare};
+use crate::{
+    Cause,
+    cause::Reason,
+    id::{Id, check_id},
+    party::{Role, recorded},
+    wire::Objection,
+};
 
 const ENDING: &str = "~details";
+const MOST_BARRED: usize = 1000;
 
-impl Ledger {
-    /// What a share shows ends in its reference.
-    #[inline(always)]
-    pub(super) fn check_deadline(&self, share: &PackedShare) -> Result<(), Objection> {
-        match share.shown_bytes().strip_suffix(ENDING.as_bytes()).and_then(last_number) {
-            Some(deadline) if deadline < self.line_time().0 => {
-                let reason = Reason::new(Cause::Declined, "its deadline has passed by the ledger's clock");
-                Err(Objection::Declined(reason.at(share.moves[0].leg)))
-            }
-            _ => Ok(()),
-        }
+/// A deadline and an ID.
+pub(super) type Bar = (Time, String);
+
+/// Every deadline up to either time is barred.
+#[record(compact)]
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Floors {
+    /// What is left of the lines' floor, once a bank has said how much it needs.
+    passed: Option<Time>,
+    /// The latest deadline whose bar has been pruned.
+    pruned: Time,
+}
+
+#[section]
+#[derive(Default)]
+pub(super) struct Deadlines {
+    #[map(name = "bars")]
+    bars: Map<Bar, ()>,
+    /// One row.
+    #[map(name = "deadline_floors")]
+    floors: Map<u8, Floors>,
+}
+
+impl Deadlines {
+    fn floors(&self) -> Floors {
+        self.floors.shared(&0).map(|it| *it).unwrap_or_default()
     }
+
+    pub fn keep_floors(&mut self, floors: &Floors) {
+        self.floors.insert(&0, floors);
+    }
+
+    pub fn keep_bars(&mut self, bars: &[Bar]) {
+        bars.iter().for_each(|bar| self.bars.insert(bar, &()));
+    }
+
+    pub fn has_bar(&self, bar: &Bar) -> bool {
+        self.bars.contains(bar)
+    }
+}
+
+/// What a share shows ends in its reference.
+#[inline(always)]
+pub(super) fn deadline_of(share: &PackedShare) -> Option<Time> {
+    share.shown_bytes().strip_suffix(ENDING.as_bytes()).and_then(last_number).map(Time)
 }
 
 fn last_number(text: &[u8]) -> Option<u64> {
     str::from_utf8(text.rsplit(|byte| *byte == b'~').next()?).ok()?.parse().ok()
 }
 
+impl Ledger {
+    #[inline(always)]
+    pub(super) fn check_deadline(&self, share: &PackedShare) -> Result<(), Objection> {
+        if deadline_of(share).is_some_and(|deadline| self.has_passed(deadline, &share.id)) {
+            let reason = Reason::new(Cause::Declined, "its deadline has passed by the ledger's clock");
+            return Err(Objection::Declined(reason.at(share.moves[0].leg)));
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn has_passed(&self, deadline: Time, id: &Id) -> bool {
+        let Floors { passed, pruned } = self.deadlines.floors();
+        passed.map_or(deadline < self.line_time(), |passed| deadline < now() || deadline <= passed)
+            || deadline <= pruned
+            || self.deadlines.has_bar(&(deadline, id.to_string()))
+    }
+
+    pub(super) fn bar(&mut self, payments: &[(String, Time)]) -> Result<()> {
+        self.check_open()?;
+        ensure!(payments.len() <= MOST_BARRED, "name at most {MOST_BARRED} payments in one call");
+        payments.iter().try_for_each(|(id, _)| check_id(id))?;
+        let bars = payments.iter().map(|(id, deadline)| (*deadline, Id::of(id).to_string()));
+        let mut bars = Vec::from_iter(bars.filter(|bar| !self.deadlines.has_bar(bar)));
+        bars.sort_unstable();
+        if !bars.is_empty() {
+            self.deadlines.keep_bars(&bars);
+            self.log(&Act::Bar(bars));
+        }
+        Ok(())
+    }
+
+    /// The bank has barred each payment that it has called off by the floor, and whose deadline is after `since`.
+    pub(super) fn reopen(&mut self, since: Time) -> Result<()> {
+        self.check_open()?;
+        let floors = self.deadlines.floors();
+        let passed = floors.passed.unwrap_or_else(|| self.dating.latest_floor()).min(since);
+        self.change_floors(Floors { passed: Some(passed), ..floors });
+        Ok(())
+    }
+
+    fn change_floors(&mut self, floors: Floors) {
+        if floors != self.deadlines.floors() {
+            self.deadlines.keep_floors(&floors);
+            self.log(&Act::DeadlineFloors(floors));
+        }
+    }
+
+    /// Puts a floor in the place of a slice of the bars up to the `horizon`. Returns whether none of those is left.
+    pub(super) fn prune_bars(&mut self, horizon: Time) -> bool {
+        let is_whole = self.is_whole();
+        let old = self.deadlines.bars.iter().take_while(|(bar, ())| is_whole && bar.0 <= horizon);
+        let old = Vec::from_iter(old.take(page_of(MOST_BARRED)).map(|(bar, ())| bar));
+        let Some(&(latest, _)) = old.last() else { return true };
+        let floors = self.deadlines.floors();
+        self.change_floors(Floors { pruned: floors.pruned.max(latest), ..floors });
+        self.deadlines.bars.set_many(old.iter().map(|bar| (bar, None::<()>)));
+        false
+    }
+}
+
 /// Returns a time that has just passed. No later hold has a deadline up to then, whatever is restored.
 pub(super) async fn pass(this: Ref<Ledger>, account: u64) -> Result<Time> {
     let time = Time(now().0 - 1);
-    balance_after(this, account, time).await.map(|_| time)
+    this.update(|ledger| ledger.change_floors(Floors { passed: None, ..ledger.deadlines.floors() }));
+    balance_after(this, account, time).await?;
+    recorded(this).await.map(|()| time).map_err(|error| Cause::LedgerUnavailable.refusal(error.message()))
 }

@@ -2,6 +2,8 @@
 //!
 //! A *pass* goes through every connection's tries that are apart, and then through their batches. A batch goes as a whole.
 
+use vatkeep_sdk::is_spent;
+
 use super::{Act, Ledger, TryName, keys::Key, lines::declare_lines, share::PackedShare};
 use crate::{id::Id, party::Role};
 
@@ -42,6 +44,9 @@ impl Ledger {
             dated.extend(
                 shares.into_iter().filter(has_keys).map(|(number, share)| ((connection, number), share)),
             );
+            if is_spent() {
+                break;
+            }
         }
         self.tries.swept.insert(&0, &(is_at_batches, from));
         if !dated.is_empty() {

@@ -31,6 +31,13 @@ fn parse(cursor: &str) -> Option<(TryName, u64)> {
     Some(((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?), parts.next()?.parse().ok()?))
 }
 
+fn as_payment(held: &Held) -> Option<Unended> {
+    let share = held.share.whole();
+    let &Move { account, amount, .. } = share.debits().next().filter(|_| share.leg_count == 2)?;
+    let (id, amount) = (share.id.into(), amount.checked_neg()?);
+    Some(Unended { id, account, payee: share.payee?, amount, reference: share.reference })
+}
+
 impl Ledger {
     /// Those of escrows before version 0.6 come first.
     pub(super) fn list_holds(
@@ -51,14 +58,26 @@ impl Ledger {
         Ok(Page::of(earlier.chain(later), limit, |_, hold| Some(hold)))
     }
 
-    pub(super) fn list_unended(&self, after: Option<TryName>) -> Page<Unended, TryName> {
-        let holds = self.tries.holds_from(after.unwrap_or_default()).filter(|(name, _)| Some(*name) != after);
-        Page::of(holds, Some(SLICE_ROWS), |_, held| {
-            let share = held.share.whole();
-            let &Move { account, amount, .. } = share.debits().next().filter(|_| share.leg_count == 2)?;
-            let (id, amount) = (share.id.into(), amount.checked_neg()?);
-            Some(Unended { id, account, payee: share.payee?, amount, reference: share.reference })
-        })
+    /// Later holds take no room in a page, so the listing ends however fast they come.
+    pub(super) fn list_unended(&mut self, after: Option<TryName>) -> Page<Unended, TryName> {
+        if after.is_none() {
+            self.tries.last_surveyed.insert(&0, &self.counts.reserved);
+        }
+        let (last, mut room) = (self.tries.last_surveyed.get(&0).unwrap_or(u64::MAX), page_of(SLICE_ROWS));
+        let mut holds =
+            self.tries.holds_from(after.unwrap_or_default()).filter(|(name, _)| Some(*name) != after);
+        let (mut rows, mut next) = (Vec::new(), None);
+        for (name, held) in holds.by_ref().sliced() {
+            next = Some(name);
+            if held.first <= last {
+                rows.extend(as_payment(&held));
+                room -= 1;
+                if room == 0 {
+                    break;
+                }
+            }
+        }
+        Page { rows, next: next.filter(|_| holds.next().is_some()), more: None }
     }
 
     fn show_try(

@@ -218,7 +218,7 @@ impl Ledger {
                 stamp = Some(run.at);
                 (last.min(wanted), APART_WEIGHT.max(last - pruned))
             };
-            (pruned, room) = (through, room.saturating_sub(weight));
+            (pruned, room) = (through, if is_spent() { 0 } else { room.saturating_sub(weight) });
         }
         stamp.inspect(|stamp| self.feed.note_pruned(&mut self.lines.apart, pruned, *stamp));
     }

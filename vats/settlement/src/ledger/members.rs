@@ -49,22 +49,6 @@ fn terms_of(acceptance: Option<Acceptance>) -> Terms {
     })
 }
 
-/// Changes the acceptance, and every mandate that follows it.
-pub(super) async fn accept(this: Ref<Ledger>, acceptance: Option<Acceptance>) -> Result<()> {
-    let before = this.update(|ledger| {
-        let before = ledger.mandates.acceptance.get(&0);
-        ledger.accept(acceptance.as_ref());
-        ledger.log(&Act::Accept(acceptance.clone().map(|it| (it.limit, it.credit))));
-        before
-    });
-    let mut after = PREFIX.to_owned();
-    while let Some(last) = this.update(|ledger| ledger.spread_acceptance(&after, before.clone()))? {
-        after = last;
-        sleep(Duration::ZERO).await;
-    }
-    Ok(())
-}
-
 impl Mandates {
     /// The name under which the mandate that an operator calls this is kept.
     pub fn stored_name(&self, name: &str) -> Result<String> {
@@ -78,22 +62,37 @@ impl Mandates {
 }
 
 impl Ledger {
+    /// Returns the one before.
+    pub(super) fn change_acceptance(&mut self, acceptance: Option<&Acceptance>) -> Option<Acceptance> {
+        let before = self.mandates.acceptance.get(&0);
+        self.accept(acceptance);
+        self.log(&Act::Accept(acceptance.cloned().map(|it| (it.limit, it.credit))));
+        before
+    }
+
     /// Returns where to go on from. A mandate of version 0.6 follows the acceptance if it has the terms of the one `before`.
-    fn spread_acceptance(&mut self, after: &String, before: Option<Acceptance>) -> Result<Option<String>> {
+    pub(super) fn spread_slice(
+        &mut self,
+        after: Option<&String>,
+        before: Option<Acceptance>,
+    ) -> Result<Option<String>> {
         self.check_has_log()?;
         let (before, terms) =
             (before.map(|it| terms_of(Some(it))), terms_of(self.mandates.acceptance.get(&0)));
-        let names = self.mandates.grants.iter_after(Some(after)).map(|(name, _)| name);
-        let names = Vec::from_iter(names.take_while(|name| name.starts_with(PREFIX)).take(CHANGED_AT_ONCE));
-        for name in names.iter().filter(|name| !name.contains('/')) {
-            let mut grant = self.mandates.grant(name)?;
-            if self.mandates.accepted.get(name).unwrap_or(before.as_ref() == Some(&grant.terms)) {
-                self.mark_accepted(name, true);
+        let mut last = after.map_or(PREFIX, String::as_str).to_owned();
+        for _ in (0..page_of(CHANGED_AT_ONCE)).sliced() {
+            let next = self.mandates.grants.iter_after(Some(&last)).next();
+            let Some((name, mut grant)) = next.filter(|it| it.0.starts_with(PREFIX)) else { return Ok(None) };
+            if !name.contains('/')
+                && self.mandates.accepted.get(&name).unwrap_or(before.as_ref() == Some(&grant.terms))
+            {
+                self.mark_accepted(&name, true);
                 grant.terms = terms.clone();
-                self.change_mandate(name, &grant);
+                self.change_mandate(&name, &grant);
             }
+            last = name;
         }
-        Ok(names.get(CHANGED_AT_ONCE - 1).cloned())
+        Ok(Some(last))
     }
 
     fn mark_accepted(&mut self, name: &str, is_accepted: bool) {

@@ -29,6 +29,7 @@ mod recount;
 mod recovery;
 mod room;
 mod screening;
+mod search;
 mod share;
 mod staged;
 mod statement;
@@ -40,6 +41,7 @@ use connections::Connections;
 use controls::Control;
 pub use controls::{AccountControls, Controls, Freeze, Limits};
 use dates::Dating;
+use deadlines::Deadlines;
 use door::{Connection, ConnectionNo};
 pub use door::{Door, DoorCalls, Welcome};
 pub use holds::OpenHold;
@@ -61,6 +63,7 @@ use recovery::{Act, Restoration};
 pub use recovery::{LedgerAgent, LedgerAgentCalls};
 use screening::Hook;
 pub use screening::{Proposal, ProposedLeg, SCREEN_GRANT, Screening, Verdict};
+use search::{Search, Sought};
 use statement::Change;
 pub use statement::{Entry, LedgerReader, LedgerReaderCalls};
 use vatkeep_sdk::prelude::*;
@@ -104,6 +107,9 @@ pub struct Ledger {
     #[section]
     #[serde(skip)]
     offers: Offers,
+    #[section]
+    #[serde(skip)]
+    deadlines: Deadlines,
     #[section]
     #[serde(skip)]
     escrow_names: EscrowNames,
@@ -429,7 +435,7 @@ impl Ledger {
         }
         self.prune_lines(wanted);
         let (through, horizon) = (self.feed.pruned(), self.retention.horizon(&mut self.clocks));
-        let is_forgotten = self.forget_slice();
+        let is_forgotten = self.forget_slice() & self.prune_bars(horizon);
         Ok(Pruned { through, done: party::strike_slice(self, horizon)? && is_forgotten && through >= wanted })
     }
 
@@ -475,12 +481,26 @@ impl Ledger {
     ) -> Result<()> {
         credit.iter().try_for_each(crate::Accounts::check)?;
         this.read(Self::check_has_log)?;
-        members::accept(this, limit.map(|limit| Acceptance { limit, credit })).await?;
-        recorded(this).await
+        let acceptance = limit.map(|limit| Acceptance { limit, credit });
+        let before = this.update(|ledger| ledger.change_acceptance(acceptance.as_ref()));
+        tail!(Self::spread_acceptance(this, before, None))
     }
 
-    pub fn acceptance(&self) -> Option<Acceptance> {
-        self.mandates.acceptance.get(&0)
+    /// Changes the mandates after this one that follow the acceptance.
+    async fn spread_acceptance(
+        this: Ref<Self>,
+        before: Option<Acceptance>,
+        after: Option<String>,
+    ) -> Result<()> {
+        let Some(last) = this.update(|ledger| ledger.spread_slice(after.as_ref(), before.clone()))? else {
+            return recorded(this).await;
+        };
+        sleep(Duration::ZERO).await;
+        tail!(Self::spread_acceptance(this, before, Some(last)))
+    }
+
+    pub fn acceptance(&self) -> Result<Option<Acceptance>> {
+        self.check_has_log().map(|()| self.mandates.acceptance.get(&0))
     }
 
     /// Leaves a member's mandate with no account and no limit, until `mandate` gives it others.
@@ -500,6 +520,7 @@ impl Ledger {
 
     /// For `vatkeep apply`: whether the mandate has other terms than these.
     pub fn drift_of_mandate(&self, _given: Ref, name: String, terms: Terms) -> Result<Option<crate::Drift>> {
+        self.check_has_log()?;
         let name = self.mandates.stored_name(&name)?;
         self.mandates.drift(&name, &terms)
     }
@@ -523,6 +544,7 @@ impl Ledger {
 
     /// For `vatkeep apply`: the mandate that is in force in the place of a reference that has been revoked.
     pub fn successor_of(&mut self, this: Ref<Self>, given: Ref) -> Result<Option<Ref<Mandate>>> {
+        self.check_has_log()?;
         let unknown = "the ledger cannot tell whether a mandate was renewed in its place";
         let name = self.mandates.revoked.get(&given).ok_or(unknown)?;
         let in_force = name.and_then(|name| Some((self.mandates.terms_in_force(&name).ok()?, name)));
@@ -587,9 +609,9 @@ impl Ledger {
         party::notes(self, &address, first, read, state)
     }
 
-    /// For that vat. As `statement`, but [packed].
-    pub fn packed_statement(&self, after: Option<Cursor>) -> Result<crate::Packed> {
-        self.pack_entries(after.as_ref())
+    /// For that vat. As `statement`, but [packed], and with `most` lines if it gives that.
+    pub fn packed_statement(&self, after: Option<Cursor>, most: Option<u64>) -> Result<crate::Packed> {
+        self.pack_entries(after.as_ref(), most.unwrap_or(u64::MAX).max(1))
     }
 
     /// For that vat, which needs these notes no more.
@@ -616,27 +638,56 @@ impl Ledger {
         Ok(state)
     }
 
-    /// For that vat: whether a hold under this ID would credit the account. `None` if only `holds` can tell.
-    pub fn is_incoming(&self, account: u64, id: String) -> Option<bool> {
-        let shares =
-            self.tries.held_under(&Id::of(&id)).filter(|_| self.earlier.holds.iter().next().is_none())?;
-        Some(shares.iter().flat_map(|it| &it.moves).any(|it| it.account == account && it.amount > 0))
+    /// For that vat: whether a hold under this ID would credit the account.
+    pub async fn is_incoming(this: Ref<Self>, account: u64, id: String) -> Result<bool> {
+        this.read(Self::check_open)?;
+        if this.read(|ledger| ledger.accounts.get(&account).is_none_or(|it| it.show(account).incoming == 0)) {
+            return Ok(false);
+        }
+        tail!(Self::find_hold(this, Search::new([(id, Sought::CreditTo(account))].into_iter())))
+    }
+
+    async fn find_hold(this: Ref<Self>, search: Search) -> Result<bool> {
+        let search = this.read(|ledger| ledger.search_slice(search.clone()))?;
+        if let Some(&[is_held]) = search.answer() {
+            return Ok(is_held);
+        }
+        sleep(Duration::ZERO).await;
+        tail!(Self::find_hold(this, search))
+    }
+
+    async fn find_holds(this: Ref<Self>, search: Search) -> Result<Vec<bool>> {
+        let search = this.read(|ledger| ledger.search_slice(search.clone()))?;
+        if let Some(are_held) = search.answer() {
+            return Ok(are_held.to_vec());
+        }
+        sleep(Duration::ZERO).await;
+        tail!(Self::find_holds(this, search))
     }
 
     /// For that vat. An unused ID that is dated up to this time can no longer be paid, unless it is awaited.
-    pub fn too_old_through(&self) -> Time {
-        self.retention.floor
+    pub fn too_old_through(&self) -> Result<Time> {
+        self.check_open().map(|()| self.retention.floor)
     }
 
     /// For that vat, which refuses these dated requests for good. Each is an account and an ID.
-    pub fn forget_requests(&mut self, keys: Vec<(u64, String)>) -> Result<()> {
+    pub async fn forget_requests(this: Ref<Self>, mut keys: Vec<(u64, String)>) -> Result<()> {
         ensure!(keys.len() <= 1000, "name at most 1000 requests in one call");
-        keys.iter()
-            .try_for_each(|(account, id)| check_id(id).map(|()| self.forget_request(&Id::of(id), *account)))
+        keys.iter().try_for_each(|(_, id)| check_id(id))?;
+        let done = this.update(|ledger| {
+            let forget = |(account, id): &(u64, String)| ledger.forget_request(&Id::of(id), *account);
+            keys.iter().sliced().map(forget).count()
+        });
+        if done == keys.len() {
+            return Ok(());
+        }
+        sleep(Duration::ZERO).await;
+        tail!(Self::forget_requests(this, keys.split_off(done)))
     }
 
     /// For that vat, which has no such order any more.
     pub fn end_await(&mut self, account: u64, id: String) -> Result<()> {
+        self.check_has_log()?;
         let key = (account, check_id(&id).map(|()| Id::of(&id).to_string())?);
         if self.keys.awaited_ids.remove(&key).is_some() {
             self.log(&Act::EndAwait(account, key.1));
@@ -667,13 +718,14 @@ impl Ledger {
     }
 
     /// For that vat. Whether version 0.6 has run the ledger, and how many escrows it has met.
-    pub fn past(&self) -> (bool, u32) {
-        (self.party().read(Party::upgraded).is_some(), self.counts.named_escrows)
+    pub fn past(&self) -> Result<(bool, u32)> {
+        self.check_has_log()
+            .map(|()| (self.party().read(Party::upgraded).is_some(), self.counts.named_escrows))
     }
 
-    /// For that vat. The payments from its accounts that are on hold.
-    pub fn unended(&self, after: Option<(u32, u64)>) -> Page<crate::wire::Unended, (u32, u64)> {
-        self.list_unended(after)
+    /// For that vat. The payments from its accounts that are on hold, and were as it asked for the first page.
+    pub fn unended(&mut self, after: Option<(u32, u64)>) -> Result<Page<crate::wire::Unended, (u32, u64)>> {
+        self.check_open().map(|()| self.list_unended(after))
     }
 
     /// For that vat. The account's balance now. If `time` has passed, no later line is dated at or before it.
@@ -686,18 +738,33 @@ impl Ledger {
         deadlines::pass(this, account).await
     }
 
+    /// For that vat. No payment with one of these IDs and its deadline gets a hold any more, whatever is restored. Returns whether
+    /// each has one already.
+    pub async fn bar_payments(this: Ref<Self>, payments: Vec<(String, Time)>) -> Result<Vec<bool>> {
+        this.update(|ledger| ledger.bar(&payments))?;
+        recorded(this).await.map_err(|error| crate::Cause::LedgerUnavailable.refusal(error.message()))?;
+        let sought = payments.into_iter().map(|(id, deadline)| (id, Sought::Deadline(deadline)));
+        tail!(Self::find_holds(this, Search::new(sought)))
+    }
+
+    /// For that vat, which has barred all that it has called off by `pass_deadlines`, and whose deadlines are after `since`.
+    pub fn reopen_deadlines(&mut self, since: Time) -> Result<()> {
+        self.reopen(since)
+    }
+
     /// For that vat. Those of these lines whose balances, as version 0.7 showed them, may be false.
     pub fn false_balances(&self, numbers: Vec<u64>) -> Vec<u64> {
         self.may_have_put_back(numbers)
     }
 
     /// For that vat. Whether the account may be overdrawn.
-    pub fn is_unlimited(&self, account: u64) -> bool {
-        self.accounts.get(&account).is_some_and(|it| it.unlimited)
+    pub fn is_unlimited(&self, account: u64) -> Result<bool> {
+        self.check_open().map(|()| self.accounts.get(&account).is_some_and(|it| it.unlimited))
     }
 
     /// For that vat. The address of the ledger that a line names, which only the line's escrow knows.
     pub async fn locate(this: Ref<Self>, name: String, escrow: Option<String>, line: u64) -> Result<String> {
+        this.read(Self::check_open)?;
         inquiries::locate(this, &name, escrow.as_deref(), line).await
     }
 
@@ -736,12 +803,13 @@ impl Ledger {
     }
 
     /// Those that are connected under a mandate that is in force.
-    pub fn escrows(&self, after: Option<Tie>, limit: Option<usize>) -> Page<mandate::User, Tie> {
-        Page::of(self.connections.after(after.as_ref()), limit, |(escrow, _), connection| {
+    pub fn escrows(&self, after: Option<Tie>, limit: Option<usize>) -> Result<Page<mandate::User, Tie>> {
+        self.check_has_log()?;
+        Ok(Page::of(self.connections.after(after.as_ref()), limit, |(escrow, _), connection| {
             self.terms_of(&connection)?.ok()?;
             let (name, _) = connection.mandate?;
             Some(mandate::User { escrow: escrow.clone(), mandate: members::shown_name(&name) })
-        })
+        }))
     }
 
     /// Whether a version before 0.6 has run it.
@@ -825,8 +893,12 @@ impl Ledger {
     ) -> Result<HoldResolution> {
         check_note(&note)?;
         party::await_log(this).await;
+        this.read(Self::check_has_log)?;
+        if !this.update(Self::index_orphans) {
+            sleep(Duration::ZERO).await;
+            tail!(Self::resolve(this, hold, decision, note));
+        }
         let resolution = this.update(|ledger| {
-            ledger.check_has_log()?;
             ledger.resolve_orphan(hold, decision, &note);
             if ledger.earlier.holds.contains(&hold) {
                 ledger.log(&Act::ResolveEarlier(hold, decision, note.clone()));
@@ -881,6 +953,8 @@ impl Ledger {
     }
 
     fn account(&self, number: u64) -> Result<Account> {
-        self.accounts.get(&number).ok_or_else(|| format!("there is no account {number}").into())
+        let absent =
+            || self.check_has_log().err().unwrap_or_else(|| format!("there is no account {number}").into());
+        self.accounts.get(&number).ok_or_else(absent)
     }
 }

@@ -62,11 +62,12 @@ impl<'a> Line<'a> {
 }
 
 impl Ledger {
-    pub(super) fn pack_entries(&self, after: Option<&Cursor>) -> Result<Packed> {
+    pub(super) fn pack_entries(&self, after: Option<&Cursor>, most: u64) -> Result<Packed> {
         let (lines, mut names) = (self.lines.reading(), Names::default());
         let start = self.feed.start(&lines, after)?;
         let (mut rows, mut last, mut weight) = (Vec::new(), start, 0);
-        while last < self.feed.last() && Packed::has_room(&rows, weight) {
+        let end = self.feed.last().min(start.saturating_add(most));
+        while last < end && Packed::has_room(&rows, weight) && (last == start || !is_spent()) {
             let (first, run) = match lines.source_of(last + 1) {
                 Source::Run(run) => (last + 1, run),
                 Source::Apart(change) => {
@@ -100,7 +101,7 @@ impl Ledger {
                         payee,
                         reference: shown.reference,
                     };
-                    if number >= first {
+                    if (first..=end).contains(&number) {
                         line.put(&mut rows);
                         (last, weight) = (number, weight + 1);
                     }

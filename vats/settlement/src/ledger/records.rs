@@ -12,16 +12,16 @@ use super::{
     ConnectionNo,
     batch::{Batch, Ends, MOST_SHARE_BYTES, SharedBatch, Shares, Tip},
     screening::Unscreened,
-    share::PackedShare,
+    share::{PackedIds, PackedShare},
 };
 use crate::{
-    id::Id,
-    packing::{append, pack, unpack},
+    packing::{append, unpack},
     resync::Dated,
     wire::{DEAL_FACT, End, Share},
 };
 
-const MOST_SEARCHED: usize = 500;
+/// Payments wait behind each slice.
+const MOST_SLICED: usize = 2000;
 
 pub(super) type TryName = (ConnectionNo, u64);
 
@@ -140,6 +140,9 @@ pub(super) struct Tries {
     /// One row: whether the present [pass](super::forget) has come to the batches, and to which try of its connection.
     #[map(name = "swept_to")]
     pub swept: Map<u8, (bool, u64)>,
+    /// One row: the last hold that there was when `unended` last gave a first page.
+    #[map(name = "last_surveyed")]
+    pub last_surveyed: Map<u8, u64>,
     #[map(name = "unscreened")]
     pub unscreened: Map<TryName, Unscreened>,
     /// What an offer must leave its payer, and the ID that must have come before it, by account and ID.
@@ -155,6 +158,15 @@ pub(super) struct Tries {
 
 fn rows_of<V: vatkeep_sdk::Stored>(rows: &Map<TryName, V>, from: TryName) -> impl Iterator<Item = (u64, V)> {
     rows.iter_from(&from).map_while(move |(name, row)| (name.0 == from.0).then_some((name.1, row)))
+}
+
+/// Does a slice of the rows. Returns the key of the first that is left.
+pub(super) fn slice_from<K, V>(
+    mut rows: impl Iterator<Item = (K, V)>,
+    mut each: impl FnMut(K, V),
+) -> Option<K> {
+    rows.by_ref().take(page_of(MOST_SLICED)).sliced().for_each(|(key, row)| each(key, row));
+    rows.next().map(|(key, _)| key)
 }
 
 /// Each is in the order of its keys.
@@ -265,9 +277,10 @@ impl Tries {
         self.hold(name).map(Kept::Held).or_else(|| self.ended(name).map(Kept::Ended))
     }
 
-    /// It outlasts a prune if the ledger was a deal's witness.
-    pub fn fact(&self, name: TryName) -> Option<Ended> {
-        self.ended(name).or_else(|| self.deal_facts.get(&name).map(|row| Ended::from_row(&row)))
+    /// With whether the try is still kept. It outlasts a prune if the ledger was a deal's witness.
+    pub fn fact(&self, name: TryName) -> Option<(Ended, bool)> {
+        let pruned = || self.deal_facts.get(&name).map(|row| (Ended::from_row(&row), false));
+        self.ended(name).map(|it| (it, true)).or_else(pruned)
     }
 
     /// For a try that it does not hold.
@@ -301,23 +314,36 @@ impl Tries {
         merge(self.held.iter_from(&from).map(|(name, row)| (name, Held::from_row(&row))), batched)
     }
 
-    /// The shares that are on hold under an ID, unless there are too many rows to search in one crank.
-    pub fn held_under(&self, id: &Id) -> Option<Vec<PackedShare>> {
-        #[derive(serde::Serialize)]
-        struct Start(#[serde(with = "crate::id::Packed")] Id);
-        let (start, mut shares, mut rows) = (pack(&Start(id.clone())), Vec::new(), 0..MOST_SEARCHED);
-        for ((name, _), ends) in self.open_batches.iter() {
-            rows.next()?;
-            let batch = self.with_shares(name, ends);
-            let is_its = |nth: &usize| batch.is_held(*nth) && batch.entry(*nth).starts_with(&start);
-            shares.extend((0..batch.len()).filter(is_its).map(|nth| batch.share(nth)));
-        }
-        for (_, row) in self.held.iter() {
-            rows.next()?;
-            shares.extend(Some(Held::from_row(&row).share).filter(|it| it.id == *id));
-        }
-        vatkeep_sdk::declare_items(rows.start / 4);
-        Some(shares)
+    /// Shows `look` each hold under one of these IDs, in a slice of the rows from this one on. Returns where to go on from.
+    pub fn search_batches(
+        &self,
+        from: TryName,
+        ids: &PackedIds,
+        mut look: impl FnMut(PackedShare),
+    ) -> Option<TryName> {
+        slice_from(
+            self.open_batches.iter_from(&(from, 0)).map(|((name, _), ends)| (name, ends)),
+            |name, ends| {
+                let batch = self.with_shares(name, ends);
+                let found =
+                    (0..batch.len()).filter(|nth| batch.is_held(*nth) && ids.begin(batch.entry(*nth)));
+                found.for_each(|nth| look(batch.share(nth)));
+            },
+        )
+    }
+
+    /// The same for those that are apart.
+    pub fn search_apart(
+        &self,
+        from: TryName,
+        ids: &PackedIds,
+        mut look: impl FnMut(PackedShare),
+    ) -> Option<TryName> {
+        slice_from(self.held.iter_from(&from), |_, row| {
+            if ids.begin(&row) {
+                look(Held::from_row(&row).share);
+            }
+        })
     }
 
     pub fn holds_of(&self, connection: ConnectionNo, from: u64) -> impl Iterator<Item = (TryName, Held)> {

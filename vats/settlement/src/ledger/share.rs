@@ -1,5 +1,7 @@
 //! A [`Share`] as its escrow packed it. The ledger stores those bytes, and unpacks only what it needs.
 
+use std::collections::BTreeSet;
+
 use vatkeep_sdk::prelude::*;
 
 use crate::{
@@ -193,8 +195,27 @@ impl PackedShare {
         &self.bytes[..self.shown_bytes]
     }
 
+    /// At all its ledgers.
+    pub fn leg_count(&self) -> u32 {
+        Unread(&self.bytes).shown().expect("it has been read").leg_count
+    }
+
     pub fn whole(&self) -> Share {
         unpack(&self.bytes)
+    }
+}
+
+/// The bytes of some IDs, so that a search need unpack no other ID's share.
+pub(super) struct PackedIds(BTreeSet<Vec<u8>>);
+
+impl PackedIds {
+    pub fn of(ids: impl Iterator<Item = Id>) -> Self {
+        Self(ids.map(|id| id.as_bytes().to_vec()).collect())
+    }
+
+    /// Whether a stored share may have one of them.
+    pub fn begin(&self, share: &[u8]) -> bool {
+        Unread(&share[1..]).bytes().is_some_and(|id| self.0.contains(id))
     }
 }
 

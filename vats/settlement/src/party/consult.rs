@@ -258,7 +258,10 @@ impl Party {
     fn has_work(&self) -> bool {
         !self.is_listening()
             || self.is_sure()
-                && (self.has_unrecorded() || self.tentative == Tentative::Ending || self.has_stale_page())
+                && (self.has_late_acts()
+                    || self.has_unrecorded()
+                    || self.tentative == Tentative::Ending
+                    || self.has_stale_page())
     }
 
     fn is_turn(&self, turn: Turn) -> bool {
@@ -384,6 +387,10 @@ impl Turn {
             (Stage::Sure, Some(_)) if party.read(|it| it.tentative == Tentative::Ending) => {
                 super::confirm(this).await?
             }
+            (Stage::Sure, _) if party.read(Party::has_late_acts) => {
+                party.update(Party::append_late_acts);
+                sleep(Duration::ZERO).await;
+            }
             (Stage::Sure, Some(registry)) => self.record(this, party, registry).await?,
             (Stage::Sure | Stage::Unsure, _) => unreachable!("it has no work then"),
         }
@@ -486,7 +493,7 @@ fn replay_slice<R: Role>(role: &mut R, mut late: u64) -> Result<()> {
     let (party, mut rows) = (role.party(), 0);
     ensure!(party.read(|party| party.is_alone || !party.striking.lacks_some), "{STRUCK}");
     late = late.max(party.read(|party| party.late_acts.iter().next().map_or(0, |(first, _)| first)));
-    while rows < SLICE_ROWS {
+    while rows < SLICE_ROWS && (rows == 0 || !is_spent()) {
         let (number, act) = party.read(|party| {
             let Counts { done, acts, .. } = party.counts;
             match party.acts.iter_from(&done).next().filter(|(number, _)| *number < acts) {

@@ -15,6 +15,7 @@ use crate::{
 const PAGE_BYTES: usize = 32 << 10;
 /// Begins a page from which acts are struck. It is no number, so version 0.7 asks for an upgrade.
 const HAS_GAPS: [u8; 10] = [0xff; 10];
+const MOST_MOVED: usize = 1000;
 const NONCE_BYTES: usize = 12;
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -65,23 +66,36 @@ pub(crate) async fn recorded<R: Role>(this: Ref<R>) -> Result<()> {
 impl Party {
     /// Returns whether there is something to send.
     pub(super) fn append(&mut self, act: &Bytes) -> bool {
-        if !self.is_sure() {
+        if !self.is_sure() || self.has_late_acts() {
             // What follows an act is not read. It tells this one from its like, once both are in the log.
             self.late_acts
                 .insert(&self.counts.late_acts, &[&act[..], &random().to_le_bytes()].concat().into());
             self.counts.late_acts += 1;
-            return false;
+            return self.is_sure();
         }
+        self.push(act);
+        self.directory.is_some()
+    }
+
+    fn push(&mut self, act: &Bytes) {
         self.note_unrecorded();
         self.acts.insert(&self.counts.acts, act);
         self.counts.acts += 1;
         self.counts.done = self.counts.acts;
-        self.directory.is_some()
     }
 
+    pub(super) fn has_late_acts(&self) -> bool {
+        self.counts.late_acts > 0
+    }
+
+    /// Moves a slice of them into the log. Until all are there, new acts go behind them, and the directory is sent nothing.
     pub(super) fn append_late_acts(&mut self) {
-        for number in 0..std::mem::take(&mut self.counts.late_acts) {
-            self.late_acts.remove(&number).inspect(|act| _ = self.append(act));
+        for (number, act) in Vec::from_iter(self.late_acts.iter().take(page_of(MOST_MOVED)).sliced()) {
+            self.late_acts.set_many([(number, None::<Bytes>)]);
+            self.push(&act);
+        }
+        if self.late_acts.iter().next().is_none() {
+            self.counts.late_acts = 0;
         }
     }
 
@@ -170,12 +184,12 @@ impl Party {
         self.striking.lacks_some |= known < page.end() && struck.are_missed_after(self.counts.done);
         self.striking.struck = self.striking.struck.max(struck);
         // One that takes another's place may have begun a log of its own.
-        for (number, _) in Vec::from_iter(self.acts.iter_from(&known)) {
-            self.acts.remove(&number);
-        }
+        self.acts.remove_range(&known, &u64::MAX, usize::MAX);
+        let mut late = self.late_acts.iter().next();
         for (number, act) in acts.iter().filter(|(number, _)| *number >= known) {
-            if let Some((late, _)) = self.late_acts.iter().next().filter(|(_, late)| late == act) {
-                self.late_acts.remove(&late);
+            if let Some((its, _)) = late.take_if(|(_, late)| late == act) {
+                self.late_acts.set_many([(its, None::<Bytes>)]);
+                late = self.late_acts.iter().next();
             }
             self.acts.insert(number, act);
         }

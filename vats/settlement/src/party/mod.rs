@@ -31,7 +31,7 @@ use vatkeep_sdk::{
     serde::{Serialize, de::DeserializeOwned},
 };
 pub use waits::{Awaited, Recovery};
-pub(crate) use waits::{DIRECTORY, SILENT};
+pub(crate) use waits::{DIRECTORY, SILENT, shortened};
 
 use crate::{
     MAX_NAME_BYTES, SLICE_ROWS,

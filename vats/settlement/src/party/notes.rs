@@ -89,7 +89,8 @@ impl Party {
     /// Returns whether it was new.
     pub(crate) fn keep_note(&mut self, Note(id, body): &Note) -> bool {
         if body.is_empty() {
-            return self.note_places.remove(id).and_then(|place| self.notes.remove(&place)).is_some();
+            let place = self.note_places.remove(id);
+            return place.inspect(|place| self.notes.set_many([(place, None::<Bytes>)])).is_some();
         }
         let is_new = !self.note_places.contains(id) && !self.note_ids.contains(id);
         if is_new {

@@ -50,6 +50,11 @@ pub struct Awaited {
     pub why: String,
 }
 
+/// For a reason that another vat has chosen.
+pub(crate) fn shortened(why: &str) -> String {
+    why[..why.floor_char_boundary(MOST_WHY_BYTES)].to_owned()
+}
+
 fn subject((party, _): &Tie, why: &str) -> String {
     format!("{party} ({why})")
 }
@@ -69,7 +74,7 @@ impl Party {
 
     /// An excused wait is shown, but keeps nothing closed.
     pub(crate) fn wait(&mut self, tie: &Tie, why: &str, is_excused: bool) {
-        let wait = Wait { why: why[..why.floor_char_boundary(MOST_WHY_BYTES)].to_owned(), is_excused };
+        let wait = Wait { why: shortened(why), is_excused };
         let before = self.waits.get(tie);
         if before.as_ref() != Some(&wait) {
             before.inspect(|before| WAITS.clear(subject(tie, &before.why)));
@@ -150,7 +155,11 @@ impl Party {
             name: Some(name).filter(|name| !name.is_empty()),
             why,
         };
-        let waits_for = self.waits.iter().take(Recovery::NAMED).map(show).collect();
+        // That one may need the operator, so it has a place however many others there are.
+        let own = self.waits.get(&directory()).map(|wait| (directory(), wait));
+        let others = self.waits.iter().filter(|(tie, _)| tie.0 != DIRECTORY);
+        let others = others.take(Recovery::NAMED - usize::from(own.is_some())).sliced();
+        let waits_for = others.chain(own).map(show).collect();
         Recovery { open, directory: self.directory.clone(), fetched: self.fetched, waits_for }
     }
 }

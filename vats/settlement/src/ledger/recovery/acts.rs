@@ -6,20 +6,18 @@ use vatkeep_sdk::prelude::*;
 use crate::{
     Decision,
     ledger::{
-        Connection, ConnectionNo, HoldResolution, Ledger, Screening, Terms, TryName, controls::Control,
-        door::Joiner, mandate::State, records::Held, recount::Cut,
+        Ledger, Screening, Terms, TryName,
+        controls::Control,
+        deadlines::{Bar, Floors},
+        door::Joiner,
+        mandate::State,
+        recount::Cut,
     },
     party::{Gift, Life, Needs, Note, Party, Role, Tie},
-    wire::{End, Move},
+    wire::Move,
 };
 
 const RANGES_PER_ROW: usize = 100;
-
-const ORPHANED: Alarm = Alarm::new(
-    "orphaned_holds",
-    "An escrow that is gone for good has left money on hold. `holds` lists it. Find out what became of each settlement's \
-     other legs, and then `resolve` it.",
-);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Act {
@@ -75,6 +73,9 @@ pub(crate) enum Act {
     OpenListed(Vec<(u64, i64)>, Time),
     /// The name and generation of a mandate, and the only escrows that may use it.
     Confine((String, u32), Vec<String>),
+    /// In order.
+    Bar(Vec<Bar>),
+    DeadlineFloors(Floors),
 }
 
 impl From<Note> for Act {
@@ -96,6 +97,12 @@ impl Ledger {
             Act::Await(account, id) => Life::Of(format!("await {account} {id}")),
             Act::EndAwait(account, id) => Life::Ends(format!("await {account} {id}")),
             Act::Floor(_) => Life::Replaces("floor".to_owned()),
+            Act::DeadlineFloors(_) => Life::Replaces("deadlines".to_owned()),
+            Act::Bar(ref bars) if let Some(last) = bars.last() => Life::While {
+                subject: format!("bars {} {}", last.0.0, last.1),
+                is_kept: self.deadlines.has_bar(last),
+                needed_by: Needs::Nobody,
+            },
             Act::Memo((hook, id), _, until) => Life::While {
                 subject: format!("memo {until} {hook} {id}"),
                 is_kept: now() <= Time(until),
@@ -120,6 +127,11 @@ impl Ledger {
             Act::Accepted(name, is_accepted) => self.mandates.accepted.insert(&name, &is_accepted),
             Act::Share(escrow, mandate) => self.mandates.shared.insert(&escrow, &mandate),
             Act::Confine(mandate, users) => self.confine(&mandate, users),
+            Act::Bar(bars) => {
+                self.deadlines.keep_bars(&bars);
+                return Ok(bars.len());
+            }
+            Act::DeadlineFloors(floors) => self.deadlines.keep_floors(&floors),
             Act::Gift(gift) => self.party().update(|party| party.replay_gift(&gift)),
             Act::Note(note) => _ = self.party().update(|party| party.keep_note(&note)),
             Act::Control(account, control) => {
@@ -198,43 +210,5 @@ impl Ledger {
                 [self.mandates.former_terms(mandate), more].concat().into_iter().reduce(Terms::union);
             self.mandates.former_terms.insert(mandate, &Vec::from_iter(widest));
         }
-    }
-
-    pub(in crate::ledger) fn note_orphans(&self, connection: ConnectionNo) {
-        if self.recovery.orphaned.contains(&connection) && self.tries.holds_of(connection, 0).next().is_some()
-        {
-            ORPHANED.raise(connection)
-        } else {
-            ORPHANED.clear(connection)
-        }
-    }
-
-    /// Ends a try of an escrow that is gone for good, with all its holds here, if this hold is of one.
-    pub(in crate::ledger) fn resolve_orphan(&mut self, hold: u64, decision: Decision, note: &str) {
-        let has_it =
-            |Held { first, share, .. }: &Held| (*first..first + share.moves.len() as u64).contains(&hold);
-        let find = |(connection, _)| self.tries.holds_of(connection, 0).find(|(_, held)| has_it(held));
-        if let Some((name, _)) = self.recovery.orphaned.iter().find_map(find) {
-            self.end_orphan(name, decision, note);
-            self.log(&Act::Resolve(name, decision, note.to_owned()));
-        }
-    }
-
-    fn end_orphan(&mut self, name: TryName, decision: Decision, note: &str) {
-        let (Some(Held { share, first, .. }), Some(escrow)) =
-            (self.tries.hold(name), self.recovery.orphaned.get(&name.0))
-        else {
-            return;
-        };
-        for (hold, &Move { leg, account, amount }) in (first..).zip(&share.moves) {
-            let (id, note) = (share.id.to_string(), note.to_owned());
-            self.resolutions
-                .insert(&hold, &HoldResolution { hold, id, leg, account, amount, decision, note, at: now() });
-        }
-        let mut session = self.begin_session(Connection { number: name.0, escrow, ..Connection::default() });
-        let end = if decision == Decision::Commit { End::Committed } else { End::Refunded };
-        let held = self.tries.take_hold(name, None);
-        _ = self.end_try(&mut session, name.1, held, end, [0; 8], None);
-        self.note_orphans(name.0);
     }
 }

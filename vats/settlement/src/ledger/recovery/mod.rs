@@ -5,15 +5,14 @@ mod acts;
 mod agent;
 mod book;
 mod deals;
+mod orphans;
 mod report;
-
-use std::collections::BTreeSet;
 
 pub(crate) use acts::Act;
 pub use agent::{LedgerAgent, LedgerAgentCalls};
 use vatkeep_sdk::{Entries, prelude::*};
 
-use super::{Connection, ConnectionNo, EscrowNo, Ledger};
+use super::{Connection, ConnectionNo, EscrowNo, Ledger, TryName};
 use crate::{
     SLICE_ROWS,
     escrow::{EscrowAgent, EscrowAgentCalls},
@@ -61,6 +60,11 @@ pub(super) struct Restoration {
     /// The connections whose escrow is gone for good.
     #[map(name = "orphaned")]
     orphaned: Map<ConnectionNo, EscrowNo>,
+    /// Their tries, by the number after each one's last hold, and the first of each connection that is not there yet.
+    #[map(name = "orphans")]
+    orphans: Map<u64, TryName>,
+    #[map(name = "unindexed_orphans")]
+    unindexed: Map<ConnectionNo, Option<u64>>,
     /// The connections that have had a deal, those whose escrow has yet to be asked for an object to watch, and those objects.
     #[map(name = "watched")]
     watched: Map<ConnectionNo, ()>,
@@ -89,6 +93,7 @@ impl Restoration {
     /// For a connection whose escrow has come back after all.
     pub fn adopt(&mut self, connection: ConnectionNo) {
         self.orphaned.remove(&connection);
+        self.unindexed.remove(&connection);
     }
 
     pub fn conflicts_after(&self, conflict: Option<&String>) -> Entries<'_, String, ()> {
@@ -145,10 +150,10 @@ impl Role for Ledger {
             return Some(*last);
         }
         // An alias only stands for what the ledger may lack of version 0.5, or for an escrow that it may have forgotten.
-        let met = BTreeSet::from_iter(self.connections.after(None).map(|(_, it)| it.escrow));
         let (is_complete, is_vouched_for) =
             (self.earlier.since.get(&0) == Some(Time::NEVER), self.party().read(Party::is_vouched_for));
-        let is_awaited = |escrow| !is_complete || !is_vouched_for && !met.contains(&escrow);
+        let is_awaited =
+            |escrow| !is_complete || !is_vouched_for && self.escrow_names.address(escrow).is_none();
         for ((escrow, alias), ()) in self.earlier.aliases.iter().filter(|(key, ())| is_awaited(key.0)) {
             let tie = (self.escrow_names.name(escrow).unwrap_or_default(), alias);
             self.party().update(|party| party.wait_for(&tie, EARLIER));
@@ -186,12 +191,9 @@ impl Role for Ledger {
         self.recovery.listens_in = if is_listening && is_held_up { incarnation() } else { 0 };
         self.counts.open_in = if is_held_up { 0 } else { incarnation() };
         if self.is_whole() {
-            Vec::from_iter(self.mandates.leeway.iter())
-                .iter()
-                .for_each(|(name, _)| _ = self.mandates.leeway.remove(name));
-            Vec::from_iter(self.mandates.former_terms.iter())
-                .iter()
-                .for_each(|(name, _)| _ = self.mandates.former_terms.remove(name));
+            let (first, past_all) = (String::new(), char::MAX.to_string().repeat(crate::MAX_NAME_BYTES));
+            self.mandates.leeway.remove_range(&first, &past_all, usize::MAX);
+            self.mandates.former_terms.remove_range(&first, &past_all, usize::MAX);
         }
         let mut partial =
             self.recovery.partial.iter().filter(|(tie, _)| !excused.contains(&tie.0)).map(|(_, it)| it);
@@ -244,11 +246,8 @@ impl Ledger {
 
     /// An account or a shift that the log has yet to give back could otherwise be made twice, or in another way.
     pub(super) fn check_has_log(&self) -> Result<()> {
-        ensure!(
-            self.party().read(Party::has_log),
-            "the ledger was restored, and is waiting for its directory; see `recovery`"
-        );
-        Ok(())
+        let why = "the ledger was restored, and is waiting for its directory; see `recovery`";
+        self.has_log().then_some(()).ok_or_else(|| crate::Cause::LedgerUnavailable.refusal(why))
     }
 
     pub(super) fn helpers(&self) -> (Ref<Party>, Ref<LedgerAgent>) {

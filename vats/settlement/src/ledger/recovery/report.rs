@@ -6,12 +6,15 @@ use vatkeep_settlement_core::ledger::Record;
 use crate::{
     ledger::{
         ConnectionNo, Ledger, Tries, TryName,
-        records::{Held, Kept},
+        records::{Ended, Held, Kept},
     },
     resync::{Dated, Dates, PAGE_BYTES, PAGE_LEGS, Reported, Said, pack_page, weight},
 };
 
 const TOO_OLD: &str = "it has pruned settlements that this escrow lacks; restore a newer backup";
+
+/// The legs, at all ledgers, of a page's tries. Its escrow may have to judge each.
+const PAGE_WIDTH: u64 = crate::wire::MAX_LEGS as u64;
 
 /// With its date, if it has ended.
 type Told = (Reported, Option<Dated>);
@@ -39,7 +42,7 @@ impl Tries {
             legs += weight(share.moves.len(), share.bytes().len());
             has_room.then_some(number)
         };
-        self.holds_of(connection, after.saturating_add(1)).map_while(take).collect()
+        self.holds_of(connection, after.saturating_add(1)).sliced().map_while(take).collect()
     }
 }
 
@@ -57,9 +60,9 @@ impl Ledger {
     pub(super) fn facts_about(&self, connection: ConnectionNo, numbers: &[u64]) -> Result<Bytes> {
         ensure!(numbers.len() <= PAGE_LEGS, "ask about at most {PAGE_LEGS} tries");
         let find = |&number: &u64| {
-            let (reported, dated) =
-                without_terms(tell(number, Kept::Ended(self.tries.fact((connection, number))?)));
-            Some((reported, dated.filter(|_| self.tries.ended((connection, number)).is_some())))
+            let (fact, is_kept) = self.tries.fact((connection, number))?;
+            let (reported, dated) = without_terms(tell(number, Kept::Ended(fact)));
+            Some((reported, dated.filter(|_| is_kept)))
         };
         Ok(self.pack_report(connection, numbers.iter().filter_map(find).collect()))
     }
@@ -72,15 +75,15 @@ impl Ledger {
 
     /// The same, though it may have pruned some.
     pub(super) fn kept_after(&self, connection: ConnectionNo, after: u64) -> (u64, Bytes) {
-        let mut bytes = 0;
-        let has_room = |(it, _): &Told| {
-            let has_room = bytes < PAGE_BYTES;
-            bytes += it.sealed.len();
-            has_room
+        let (mut bytes, mut legs) = (0, 0);
+        let take = |(number, kept): (u64, Kept)| {
+            let has_room = bytes < PAGE_BYTES && legs < PAGE_WIDTH;
+            let (Kept::Held(Held { share, .. }) | Kept::Ended(Ended { share, .. })) = &kept;
+            legs += u64::from(share.leg_count());
+            has_room.then(|| tell(number, kept)).inspect(|(it, _)| bytes += it.sealed.len())
         };
         let all = self.tries.all_from((connection, after.saturating_add(1)));
-        let page =
-            Vec::from_iter(all.map(|(number, kept)| tell(number, kept)).take(PAGE_LEGS).take_while(has_room));
+        let page = Vec::from_iter(all.take(PAGE_LEGS).sliced().map_while(take));
         (page.last().map_or(after, |it| it.0.number), self.pack_report(connection, page))
     }
 
