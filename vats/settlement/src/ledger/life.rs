@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::{self as rules, Books, Effect, Record, Step};
 
 use super::{
-    IS_CLOSED, Ledger, Terms, TryName,
+    IS_CLOSED, Ledger, TryName,
     keys::Key,
     migrate::STILL_READING,
     records::Held,
@@ -82,12 +82,7 @@ impl Books for Unheld<'_> {
     }
 
     fn check_mandate(&self) -> Result<(), Reason> {
-        match self.session.scope()? {
-            Some((name, terms)) if *terms == Terms::nothing() => {
-                Err(Reason::new(Cause::NotAllowed, format!("the mandate `{name}` allows nothing")))
-            }
-            _ => Ok(()),
-        }
+        self.session.scope().map(drop)
     }
 
     fn check_payers(&self) -> Result<(), Reason> {

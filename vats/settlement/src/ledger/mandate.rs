@@ -64,9 +64,6 @@ pub(super) struct Grant {
     /// How often it has been revoked. A connection that showed an earlier reference stays out after a renewal.
     #[serde(default, skip_serializing_if = "is_default")]
     pub generation: u32,
-    /// The only escrows that may use it, if it has been confined since it was last revoked.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub users: Option<Vec<String>>,
 }
 
 /// A mandate, as the ledger's log has it.
@@ -91,11 +88,7 @@ pub(super) struct Sums {
 
 impl Grant {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, revoked: false, mandate: None, may_return: false, generation: 0, users: None }
-    }
-
-    fn admits(&self, escrow: impl FnOnce() -> String) -> bool {
-        self.users.as_ref().is_none_or(|users| users.contains(&escrow()))
+        Self { terms, revoked: false, mandate: None, may_return: false, generation: 0 }
     }
 
     fn state(&self) -> State {
@@ -193,6 +186,9 @@ pub(super) struct Mandates {
     /// The mandate that each escrow may fetch in place of its member's, and its generation.
     #[map(name = "shared")]
     pub shared: Map<String, (String, u32)>,
+    /// By name and generation, the only escrows that may use each mandate that is confined.
+    #[map(name = "confined")]
+    pub confined: Map<(String, u32), Vec<String>>,
 }
 
 impl Mandates {
@@ -220,27 +216,31 @@ impl Mandates {
         })
     }
 
-    fn in_force(&self, name: &str, generation: Option<u32>) -> Result<Grant, Reason> {
+    fn in_force(&self, name: &str, generation: Option<u32>) -> Result<Terms, Reason> {
         let is_in_force =
             |grant: &Grant| !grant.revoked && generation.is_none_or(|it| it == grant.generation);
-        let grant = self.grants.get(name).filter(is_in_force);
-        grant.ok_or_else(|| Reason::new(Cause::NotAllowed, format!("the mandate `{name}` has been revoked")))
+        let terms = self.grants.get(name).filter(is_in_force).map(|grant| grant.terms);
+        terms.ok_or_else(|| Reason::new(Cause::NotAllowed, format!("the mandate `{name}` has been revoked")))
     }
 
     pub fn terms_in_force(&self, name: &str) -> Result<Terms, Reason> {
-        self.in_force(name, None).map(|grant| grant.terms)
+        self.in_force(name, None)
     }
 
     /// What the escrow at an address may do under a mandate of this name and generation. Every use by an escrow asks here.
     pub fn terms_for(
         &self,
-        (name, generation): &(String, u32),
+        mandate @ (name, generation): &(String, u32),
         escrow: impl FnOnce() -> String,
     ) -> Result<Terms, Reason> {
-        let grant = Some(self.in_force(name, Some(*generation))?).filter(|it| it.admits(escrow));
-        let withdrawn =
-            || Reason::new(Cause::NotAllowed, format!("the mandate `{name}` is for other escrows only"));
-        grant.map(|it| it.terms).ok_or_else(withdrawn)
+        let terms = self.in_force(name, Some(*generation))?;
+        if self.confined.get(mandate).is_some_and(|users| !users.contains(&escrow())) {
+            return Err(Reason::new(
+                Cause::NotAllowed,
+                format!("the mandate `{name}` is for other escrows only"),
+            ));
+        }
+        Ok(terms)
     }
 
     /// The name and generation of a mandate that an escrow shows.
@@ -326,7 +326,7 @@ impl Ledger {
         self.keep_mandate(name, grant);
     }
 
-    pub(super) fn keep_mandate(&mut self, name: &str, grant: &Grant) {
+    fn keep_mandate(&mut self, name: &str, grant: &Grant) {
         self.keep_former_terms(name, Vec::from_iter(self.mandates.terms_in_force(name)));
         if let Some(earlier) =
             self.mandates.grants.get(name).and_then(|it| it.mandate).filter(|it| Some(*it) != grant.mandate)
@@ -342,13 +342,15 @@ impl Ledger {
     /// From the log. What was given before a revocation had come back does not undo that.
     pub(super) fn restore_mandate(&mut self, name: &str, state: State) {
         let State { debit, credit, limit, revoked, may_return, generation } = state;
-        let known = self.mandates.grants.get(name);
-        let present = known.as_ref().map_or(0, |it| it.generation);
+        let (present, mandate) =
+            self.mandates.grants.get(name).map_or((0, None), |it| (it.generation, it.mandate));
         if revoked || generation >= present {
-            let same = known.filter(|_| !revoked && generation == present);
-            let (mandate, users) = same.map_or((None, None), |it| (it.mandate, it.users));
-            let (terms, generation) = (Terms { debit, credit, limit }, generation.max(present));
-            self.keep_mandate(name, &Grant { terms, revoked, mandate, may_return, generation, users });
+            let (terms, mandate) =
+                (Terms { debit, credit, limit }, mandate.filter(|_| !revoked && generation == present));
+            self.keep_mandate(
+                name,
+                &Grant { terms, revoked, mandate, may_return, generation: generation.max(present) },
+            );
         }
     }
 
@@ -363,7 +365,7 @@ impl Ledger {
         self.check_has_log()?;
         let grant = self.mandates.grant(name)?;
         let generation = grant.generation + u32::from(!grant.revoked);
-        let grant = Grant { revoked: true, mandate: None, may_return, generation, users: None, ..grant };
+        let grant = Grant { revoked: true, mandate: None, may_return, generation, ..grant };
         self.change_mandate(name, &grant);
         Ok(self.mandates.show(name, grant))
     }

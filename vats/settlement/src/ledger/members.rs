@@ -141,9 +141,8 @@ impl Ledger {
         self.check_has_log()?;
         ensure!(escrows.len() <= MOST_SHARERS, "give at most {MOST_SHARERS} escrows in one call");
         let name = self.mandates.stored_name(name)?;
-        let grant = self.mandates.grant(&name)?;
+        let mandate = (name.clone(), self.mandates.grant(&name)?.generation);
         self.mandates.terms_in_force(&name)?;
-        let mandate = (name, grant.generation);
         for escrow in escrows {
             crate::party::check_address(escrow)?;
             if self.mandates.shared.get(escrow).as_ref() != Some(&mandate) {
@@ -151,23 +150,23 @@ impl Ledger {
                 self.log(&Act::Share(escrow.clone(), mandate.clone()));
             }
         }
-        let Some(mut users) = confines.then(Vec::new).or_else(|| grant.users.clone()) else { return Ok(()) };
+        let before = self.mandates.confined.get(&mandate);
+        let Some(mut users) = confines.then(Vec::new).or_else(|| before.clone()) else { return Ok(()) };
         users.extend_from_slice(escrows);
         users.sort_unstable();
         users.dedup();
         ensure!(users.len() <= MOST_SHARERS, "a mandate is confined to at most {MOST_SHARERS} escrows");
-        if grant.users.as_ref() != Some(&users) {
+        if before.as_ref() != Some(&users) {
             self.log(&Act::Confine(mandate.clone(), users.clone()));
-            self.confine(&mandate, users);
+            self.confine(&mandate, &users);
         }
         Ok(())
     }
 
-    pub(super) fn confine(&mut self, (name, generation): &(String, u32), users: Vec<String>) {
-        if let Some(mut grant) = self.mandates.grants.get(name).filter(|it| it.generation == *generation) {
-            grant.users = Some(users);
-            self.keep_mandate(name, &grant);
-        }
+    /// As after a revocation, a book may have what an escrow did before it was shut out.
+    pub(super) fn confine(&mut self, mandate: &(String, u32), users: &Vec<String>) {
+        self.keep_former_terms(&mandate.0, Vec::from_iter(self.mandates.terms_in_force(&mandate.0)));
+        self.mandates.confined.insert(mandate, users);
     }
 
     /// Whether it is a member's that may only pay in. The operator may never have heard of its escrow.

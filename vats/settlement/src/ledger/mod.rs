@@ -638,19 +638,19 @@ impl Ledger {
         Ok(state)
     }
 
-    /// For that vat: whether a hold under this ID would credit the account.
-    pub async fn is_incoming(this: Ref<Self>, account: u64, id: String) -> Result<bool> {
+    /// For that vat: whether a hold under this ID would credit the account. `None` if a restore has interrupted the search.
+    pub async fn is_incoming(this: Ref<Self>, account: u64, id: String) -> Result<Option<bool>> {
         this.read(Self::check_open)?;
         if this.read(|ledger| ledger.accounts.get(&account).is_none_or(|it| it.show(account).incoming == 0)) {
-            return Ok(false);
+            return Ok(Some(false));
         }
         tail!(Self::find_hold(this, Search::new([(id, Sought::CreditTo(account))].into_iter())))
     }
 
-    async fn find_hold(this: Ref<Self>, search: Search) -> Result<bool> {
-        let search = this.read(|ledger| ledger.search_slice(search.clone()))?;
+    async fn find_hold(this: Ref<Self>, search: Search) -> Result<Option<bool>> {
+        let Ok(search) = this.read(|ledger| ledger.search_slice(search.clone())) else { return Ok(None) };
         if let Some(&[is_held]) = search.answer() {
-            return Ok(is_held);
+            return Ok(Some(is_held));
         }
         sleep(Duration::ZERO).await;
         tail!(Self::find_hold(this, search))

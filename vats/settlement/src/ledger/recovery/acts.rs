@@ -126,7 +126,7 @@ impl Ledger {
             }
             Act::Accepted(name, is_accepted) => self.mandates.accepted.insert(&name, &is_accepted),
             Act::Share(escrow, mandate) => self.mandates.shared.insert(&escrow, &mandate),
-            Act::Confine(mandate, users) => self.confine(&mandate, users),
+            Act::Confine(mandate, users) => self.confine(&mandate, &users),
             Act::Bar(bars) => {
                 self.deadlines.keep_bars(&bars);
                 return Ok(bars.len());
