@@ -284,7 +284,7 @@ impl Ledger {
         balance: i64,
         unlimited: Option<bool>,
     ) -> Result<u64> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         let opened = this.update(|ledger| ledger.open_and_log(first, count, balance, unlimited))?;
         recorded(this).await.map(|()| opened)
     }
@@ -295,7 +295,7 @@ impl Ledger {
         this: Ref<Self>,
         rows: Vec<(u64, Option<i64>)>,
     ) -> Result<Vec<(u64, Option<i64>)>> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         let others = this.update(|ledger| ledger.open_listed_and_log(&rows))?;
         tail!(Self::give_once_recorded(this, others))
     }
@@ -452,7 +452,7 @@ impl Ledger {
 
     /// Gives a counterparty a mandate, or changes the terms of the one that it has. Its position stays.
     pub async fn mandate(this: Ref<Self>, name: String, terms: Terms) -> Result<Ref<Mandate>> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         let name = this.read(|ledger| ledger.mandates.stored_name(&name))?;
         let mandate = this.update(|ledger| ledger.give_by_hand(this, name.clone(), terms.clone()))?;
         recorded(this).await.map(|()| mandate)
@@ -460,14 +460,14 @@ impl Ledger {
 
     /// Lets the escrows at these addresses fetch a mandate for themselves, until it is revoked. They share its limit.
     pub async fn share_mandate(this: Ref<Self>, name: String, escrows: Vec<String>) -> Result<()> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         this.update(|ledger| ledger.share(&name, &escrows, false))?;
         recorded(this).await
     }
 
     /// As `share_mandate`, and no other escrow can use the mandate any more, even if it has connected. Open holds still end.
     pub async fn confine_mandate(this: Ref<Self>, name: String, escrows: Vec<String>) -> Result<()> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         this.update(|ledger| ledger.share(&name, &escrows, true))?;
         recorded(this).await
     }
@@ -505,14 +505,14 @@ impl Ledger {
 
     /// Leaves a member's mandate with no account and no limit, until `mandate` gives it others.
     pub async fn refuse(this: Ref<Self>, member: String) -> Result<()> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         this.update(|ledger| ledger.refuse_member(this, &member))?;
         recorded(this).await
     }
 
     /// Breaks the mandate's reference, wherever it is. Its open holds can still be ended.
     pub async fn revoke_mandate(this: Ref<Self>, name: String) -> Result<Position> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         let name = this.read(|ledger| ledger.mandates.stored_name(&name))?;
         let position = this.update(|ledger| ledger.take_mandate(&name, false))?;
         recorded(this).await.map(|()| position)
@@ -527,7 +527,7 @@ impl Ledger {
 
     /// For `vatkeep apply`: revokes a reader or a mandate. `mandate` can give that name a new one.
     pub async fn revoke_given(this: Ref<Self>, given: Ref) -> Result<()> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         if !given.cast::<LedgerReader>().is_own() && !given.cast::<Mandate>().is_own() {
             crate::check_is_broken(given, "mandate or reader of this ledger").await?;
         }
@@ -553,7 +553,7 @@ impl Ledger {
 
     /// Takes back a revocation. The mandate has its old terms and a new reference.
     pub async fn renew_mandate(this: Ref<Self>, name: String) -> Result<Ref<Mandate>> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         let mandate = this.update(|ledger| ledger.renew_grant(this, ledger.mandates.stored_name(&name)?))?;
         recorded(this).await.map(|()| mandate)
     }
@@ -565,7 +565,7 @@ impl Ledger {
         amount: i64,
         id: Option<String>,
     ) -> Result<Position> {
-        party::await_log(this).await;
+        party::await_log(this).await?;
         let position = this.update(|ledger| ledger.shift_once(&name, amount, id.clone()))?;
         recorded(this).await.map(|()| position)
     }
@@ -892,10 +892,12 @@ impl Ledger {
         note: String,
     ) -> Result<HoldResolution> {
         check_note(&note)?;
-        party::await_log(this).await;
+        party::await_log(this).await?;
         this.read(Self::check_has_log)?;
         if !this.update(Self::index_orphans) {
+            let began_in = incarnation();
             sleep(Duration::ZERO).await;
+            party::check_history(began_in)?;
             tail!(Self::resolve(this, hold, decision, note));
         }
         let resolution = this.update(|ledger| {

@@ -41,13 +41,24 @@ pub(super) fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
 }
 
 /// Gives a restored party a few seconds to fetch its log, before a change that is refused without that.
-pub(crate) async fn await_log<R: Role>(this: Ref<R>) {
+pub(crate) async fn await_log<R: Role>(this: Ref<R>) -> Result<()> {
+    let began_in = incarnation();
     for failures in 0..7 {
         if this.read(R::has_log) {
             break;
         }
         super::pause(failures).await;
     }
+    check_history(began_in)
+}
+
+/// For a call that has waited, and is about to change something. If a backup had it, it may have been done and undone since.
+pub(crate) fn check_history(began_in: u64) -> Result<()> {
+    let refusal = || {
+        crate::Cause::LedgerUnavailable
+            .refusal("the vat was restored meanwhile; repeat this if it is still wanted")
+    };
+    (began_in == incarnation()).then_some(()).ok_or_else(refusal)
 }
 
 /// Waits until no restore can undo the acts so far without the operator's word. They stand even if this fails.

@@ -20,7 +20,7 @@ pub(crate) use gifts::{
     Gift, Kind, LACKS_LOG, Rank, draw_deed, era, give, id_of, new_deed, revive, revive_sketch, revoke_id,
     revoke_if_late, take_back,
 };
-pub(crate) use log::{await_log, recorded};
+pub(crate) use log::{await_log, check_history, recorded};
 pub use notes::Notes;
 pub(crate) use notes::{Note, drop_notes, note, notes};
 pub(crate) use strike::{Life, Needs, strike_slice};

@@ -349,6 +349,24 @@ fn a_member_that_may_only_pay_in_has_few_names_for_a_ledger_and_a_refused_one_no
     }
 }
 
+#[test]
+fn a_change_that_waited_in_a_backup_does_not_undo_a_later_one() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let ledger = market.ledgers[0];
+    world.cut(market.banks[0], market.home);
+    restore(&world, &back_up(&world, &market.banks[..1]));
+    let giving = ledger.mandate("new", any_terms());
+    world.advance(Duration::from_millis(200));
+    let backups = back_up(&world, &market.banks[..1]);
+    world.heal();
+    giving.wait().unwrap();
+    let narrow = Terms { limit: 1, ..any_terms() };
+    ledger.mandate("new", &narrow).wait().unwrap();
+    restore(&world, &backups);
+    assert_eq!(ledger.mandates(None, None).wait().unwrap().rows[1].terms, narrow);
+}
+
 const DAY_MS: i64 = 24 * 3600 * 1000;
 
 impl<'w> Market<'w> {
