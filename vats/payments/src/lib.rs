@@ -38,9 +38,19 @@ pub struct Page<Row, Cursor> {
 }
 
 impl<Row, Cursor> Page<Row, Cursor> {
+    /// For entries that are read as they are taken. It is cut short once the crank is spent.
     fn of(entries: impl Iterator<Item = (Cursor, Row)>, limit: Option<usize>) -> Self {
+        Self::of_first(entries, (0..page_rows(limit)).sliced())
+    }
+
+    /// For those that have been read.
+    fn of_found(entries: impl Iterator<Item = (Cursor, Row)>, limit: Option<usize>) -> Self {
+        Self::of_first(entries, 0..page_rows(limit))
+    }
+
+    fn of_first(entries: impl Iterator<Item = (Cursor, Row)>, places: impl Iterator) -> Self {
         let mut entries = entries.peekable();
-        let (mut cursors, rows): (Vec<_>, _) = entries.by_ref().take(page_rows(limit)).unzip();
+        let (mut cursors, rows): (Vec<_>, _) = places.map_while(|_| entries.next()).unzip();
         let more = entries.peek().is_some();
         Self { rows, next: cursors.pop().filter(|_| more), more }
     }

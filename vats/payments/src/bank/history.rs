@@ -432,7 +432,7 @@ pub(super) async fn statement(
     let lines =
         heard(THE_BANK, Some(history.find_lines(account, period, after.map(str::to_owned), wanted).await))?;
     let lines = lines.into_iter().map(|(time, line)| ((time, line.number), line));
-    let Page { mut rows, next, more } = Page::of(lines, limit);
+    let Page { mut rows, next, more } = Page::of_found(lines, limit);
     put_back::hide_balances(ledger, &mut rows).await?;
     if state() != began {
         return Err(crate::for_now("unavailable", "the bank was pruned or restored meanwhile"));

@@ -147,16 +147,23 @@ fn check_id(id: &str) -> Result<()> {
     Ok(())
 }
 
-/// The span in which an order counts as arriving.
+/// The span and the history in which a call may still act. A backup may have one that has since failed, and told its client so.
 #[record]
 #[derive(Clone, Copy)]
-pub struct Arrival(Moment);
+pub struct Arrival {
+    until: Moment,
+    history: u64,
+}
 
 impl Arrival {
-    /// For the crank that stores the order.
+    pub fn until(until: Moment) -> Self {
+        Self { until, history: incarnation() }
+    }
+
+    /// For the crank that stores or sends the order.
     pub fn check(self) -> Result<()> {
-        let late = || crate::for_now("unavailable", "the bank was held up");
-        (Moment::now() < self.0).then_some(()).ok_or_else(late)
+        let late = || crate::for_now("unavailable", "the bank was held up, or restored");
+        (Moment::now() < self.until && self.history == incarnation()).then_some(()).ok_or_else(late)
     }
 }
 
@@ -192,7 +199,7 @@ pub(super) async fn see_through(
     until: Moment,
     take: impl AsyncFnOnce(Arrival) -> Result<Payment>,
 ) -> Result<Payment> {
-    let (key, answer) = (&order.key(), take(Arrival(until)).await);
+    let (key, answer) = (&order.key(), take(Arrival::until(until)).await);
     let has_failed = answer.is_err();
     this.update(|bank| bank.end_arrival(key, has_failed));
     let error = match answer {

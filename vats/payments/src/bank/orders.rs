@@ -204,12 +204,15 @@ impl Bank {
         self.sendings.remove(&key);
         // Another order under this ID learns its own fate from the escrow.
         let is_another = earlier.as_ref().is_some_and(|it| terms(it) != terms(sent));
-        // All voids of an ID look alike, so this one may have only found it refunded.
-        if is_another
-            && outcome == Outcome::Refunded
-            && earlier.as_ref().is_some_and(|it| !it.payment.is_open())
-        {
-            (code, reason) = (Some(REFUNDED_BEFORE.to_owned()), None);
+        if let Some(first) = earlier.as_ref().filter(|_| is_another && outcome == Outcome::Refunded) {
+            // All voids of an ID look alike, so this one may have found it refunded, or be the first order's too.
+            let is_firsts = first.due().1 <= now() && matches!(code.as_deref(), Some(VOIDED | EXPIRED));
+            if first.payment.is_open() {
+                self.end_order(first, refund(if is_firsts { VOIDED } else { REFUNDED_BEFORE }));
+            }
+            if is_firsts || !first.payment.is_open() {
+                (code, reason) = (Some(REFUNDED_BEFORE.to_owned()), None);
+            }
         }
         let mut kept = earlier.filter(|_| !is_another).unwrap_or_else(|| sent.clone());
         if kept.payment.outcome.is_final() {
@@ -220,6 +223,8 @@ impl Bank {
         if code.as_deref() == Some(VOIDED)
             || code.as_deref() == Some(REFUNDED_BEFORE)
                 && kept.payment.is_open()
+                // Past its deadline, it may have been cancelled or have expired.
+                && now() < kept.due().1
                 && self.voided.contains(&key)
         {
             let (its, why) = match &kept.payment {
@@ -533,7 +538,7 @@ pub(super) fn refuse(bank: Ref<Bank>, kept: &Kept, error: &Error) {
 #[record]
 #[derive(Clone)]
 pub enum Attempt {
-    Conclude(OrderKey, Mode),
+    Conclude(OrderKey, Mode, Arrival),
     Send(Box<Kept>, Mode, Arrival),
 }
 
@@ -549,7 +554,9 @@ impl Attempt {
     /// `None`, after a pause, if it is to be made again.
     pub(super) async fn make(&self, bank: Ref<Bank>, retries: u32) -> Option<Result<Payment>> {
         let (answer, code) = match self {
-            Self::Conclude(key, mode) => (try_to_conclude(bank, key, *mode).await, "under_way"),
+            Self::Conclude(key, mode, arrival) => {
+                (try_to_conclude(bank, key, *mode, *arrival).await, "under_way")
+            }
             Self::Send(kept, mode, arrival) => match arrival.check() {
                 Ok(()) => (send(bank, kept, *mode).await, "busy"),
                 Err(error) => return Some(Err(error)),
@@ -565,11 +572,16 @@ impl Attempt {
 
 /// Pays or voids an order, out of its turn. Returns only a final outcome.
 pub(super) async fn conclude(bank: Ref<Bank>, key: &OrderKey, mode: Mode) -> Result<Payment> {
-    Attempt::Conclude(key.clone(), mode).outwait(bank).await
+    Attempt::Conclude(key.clone(), mode, Arrival::until(Moment(u64::MAX))).outwait(bank).await
 }
 
-async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: Mode) -> Result<Payment> {
-    let (record, _) = look_up(bank, key).await?;
+async fn try_to_conclude(
+    bank: Ref<Bank>,
+    key @ (account, id): &OrderKey,
+    mode: Mode,
+    arrival: Arrival,
+) -> Result<Payment> {
+    let (record, state) = look_up(bank, key).await?;
     if let Some(payment) = record.payment().filter(|it| it.outcome.is_final()) {
         return Ok(payment.clone());
     }
@@ -579,13 +591,18 @@ async fn try_to_conclude(bank: Ref<Bank>, key @ (account, id): &OrderKey, mode: 
         Record::Details(_) => return Err(under_way(id)),
         _ => return Err(unknown()),
     };
+    arrival.check()?;
     let mark = |bank: &mut Bank| {
-        if mode == Mode::Void && !kept.payment.is_open() {
+        // If the ID had been refunded, this order may be only a repeat.
+        if mode == Mode::Void && !kept.payment.is_open() && state != IdState::Refunded {
             bank.cancelling.insert(key, &());
         }
     };
     bank.update(mark);
     match send(bank, &kept, mode).await {
+        Err(error) if mode == Mode::Void && has_code(&error, &["id_used", REFUNDED_BEFORE]) => {
+            Err(refunded_before(id))
+        }
         // No hub takes it, so it ends here.
         Err(error)
             if mode == Mode::Void && is_lasting(&error) && !has_code(&error, &[PAID_BEFORE, TOO_OLD]) =>

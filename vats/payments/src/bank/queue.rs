@@ -146,7 +146,7 @@ pub(super) async fn list(
         });
         rows.extend(slice.into_iter().map(|(turn, payment)| (cursor(turn), payment)));
         let Some(last) = last.filter(|_| has_more && rows.len() < wanted) else {
-            return Ok(Page::of(rows.into_iter(), limit));
+            return Ok(Page::of_found(rows.into_iter(), limit));
         };
         after = last;
         sleep(Duration::ZERO).await;

@@ -26,7 +26,7 @@ impl Scheme<'_> {
     }
 
     /// The ledger's lines from this number on, by account.
-    fn lines_at_ledger(&self, bank: usize, first: u64) -> BTreeMap<u64, Vec<Line>> {
+    pub fn lines_at_ledger(&self, bank: usize, first: u64) -> BTreeMap<u64, Vec<Line>> {
         let (mut lines, mut after) = (BTreeMap::<_, Vec<_>>::new(), None);
         loop {
             let page = self.ledgers[bank].statement(after, None).wait().unwrap();
@@ -41,10 +41,10 @@ impl Scheme<'_> {
         }
     }
 
-    fn lines_at_bank(&self, bank: usize, account: u64, period: Period) -> Vec<Line> {
+    pub fn lines_at_bank(&self, bank: usize, account: u64, period: Period, limit: usize) -> Vec<Line> {
         let (mut lines, mut after) = (Vec::new(), None);
         loop {
-            let page = self.banks[bank].statement(account, Some(period), after, Some(333)).wait().unwrap();
+            let page = self.banks[bank].statement(account, Some(period), after, Some(limit)).wait().unwrap();
             lines.extend(page.rows);
             after = page.next;
             if !page.more {
@@ -85,10 +85,10 @@ fn statements_balances_and_returns_agree_with_the_ledger_through_a_wrong_clock_a
         times.push(Time(world.now().0 - 1));
     }
     for (account, lines) in scheme.lines_at_ledger(1, 0).iter().filter(|it| *it.0 < 24) {
-        assert_eq!(scheme.lines_at_bank(1, *account, Period::default()), *lines);
+        assert_eq!(scheme.lines_at_bank(1, *account, Period::default(), 333), *lines);
         let (since, before) = (lines[lines.len() / 4].at, lines[lines.len() * 3 / 4].at);
         let within = lines.iter().filter(|it| (since..before).contains(&it.at));
-        assert!(scheme.lines_at_bank(1, *account, Period { since, before }).iter().eq(within));
+        assert!(scheme.lines_at_bank(1, *account, Period { since, before }, 333).iter().eq(within));
         for time in [times[0], times[5], times[7], times[9]] {
             let sum = lines.iter().filter(|it| it.at <= Some(time)).map(|it| it.amount).sum();
             assert_eq!(bank.balance_at(*account, time).wait(), Ok(sum));
@@ -112,7 +112,7 @@ fn statements_balances_and_returns_agree_with_the_ledger_through_a_wrong_clock_a
     while !bank.prune(before).wait().unwrap() {}
     let first = all.values().flatten().filter(|it| it.at >= Some(before)).map(|it| it.number).min().unwrap();
     for (account, lines) in scheme.lines_at_ledger(1, first).iter().filter(|it| *it.0 < 24) {
-        assert_eq!(scheme.lines_at_bank(1, *account, Period::default()), *lines);
+        assert_eq!(scheme.lines_at_bank(1, *account, Period::default(), 333), *lines);
     }
     assert_eq!([give_back(12, None), give_back(5994, None)], [Err("error: no_payment".into()), Ok((204, 6))]);
 }

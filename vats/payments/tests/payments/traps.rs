@@ -7,7 +7,7 @@ use vatkeep_sdk::abi::{Delivery, End, Host};
 use crate::*;
 
 /// While `is_faulty`, each call that resumes traps.
-fn faulty(
+pub fn faulty(
     run: impl Fn(Delivery<'_>, &mut dyn Host) -> End + 'static,
     is_faulty: Rc<Cell<bool>>,
 ) -> impl Fn(Delivery<'_>, &mut dyn Host) -> End {

@@ -120,7 +120,7 @@ impl History {
                 Step::FindRun(Run { first: 0, ..first }, start)
             }
             Step::FindRun(mut found, mut run) => {
-                for _ in (0..READ_AT_ONCE).sliced() {
+                for _ in (0..page_of(READ_AT_ONCE)).sliced() {
                     found = if self.has_begun(account, run, time) { run } else { found };
                     if run.end == OPEN {
                         it.first = found.first;
@@ -140,7 +140,7 @@ impl History {
             Step::Correct(from) => {
                 let lines = self.recovered.iter_from(&(account, from)).take_while(|it| it.0.0 == account);
                 let mut last = None;
-                for ((_, number), line) in lines.take(READ_AT_ONCE).sliced() {
+                for ((_, number), line) in lines.take(page_of(READ_AT_ONCE)).sliced() {
                     let times = i64::from(line.is_up_to(time)?) - i64::from(number < it.next);
                     (it.sum, last) = (it.sum.wrapping_add(line.amount.wrapping_mul(times)), Some(number));
                 }

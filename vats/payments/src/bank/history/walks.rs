@@ -39,7 +39,7 @@ impl History {
         let (Walk { account, period, .. }, mut work) = (walk, 0);
         let mut is_enough = || {
             work += 1;
-            work >= READ_AT_ONCE || is_spent()
+            work >= page_of(READ_AT_ONCE) || is_spent()
         };
         loop {
             let run @ Run { first, end, earliest, latest } = walk.run;
