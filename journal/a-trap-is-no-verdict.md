@@ -10,10 +10,10 @@
 | **New tries, each alone** | One round, and one trap for each bad try. It costs up to 200 small messages. |
 
 The rules could already replace a try with another under the same ID, for a reserve that a ledger puts off. A failed shared reserve takes that path, so the recovery model's proof of it holds. The new try is not firm, since a ledger has yet to agree.
-Ends may be repeated, so they just go again alone.
+Ends may be repeated, so they just go again alone. One that traps even then is repeated with pauses, and its link stays open.
 
 A message that has later tries is never sent ahead of a lone one, and none follows one that backpressure has refused.
 
 With the ledger that still traps, money/01 then had 250 of 250 strangers' payments committed, and limits/03 20,000 of 20,000.
 
-**What is left.** A reserve that goes again comes after those that left meanwhile, so a later payment of the same account may take its funds. An end that traps even alone still puts its leg in doubt, and closes the link for a pause.
+**What is left.** A reserve that goes again comes after those that left meanwhile, so a later payment of the same account may take its funds.

@@ -2,7 +2,7 @@
 
 use core::ops::DerefMut;
 
-use super::{Attempt, Fact, Failure, Findings, ObjectionTo, Part, Stage, Terms};
+use super::{Attempt, Bar, Fact, Failure, Findings, ObjectionTo, Part, Stage, Terms};
 use crate::ledger::Record;
 
 pub enum Event<'a, T: Terms> {
@@ -23,7 +23,7 @@ pub enum Event<'a, T: Terms> {
     VoteWaived(usize),
     /// The part's ledger is asked about a repeat under another of its names.
     RecalledElsewhere(usize),
-    /// A revived part's ledger could not say how its hold stands, and is to be asked again.
+    /// What the part owes has counted as sent for a pause, since its ledger failed at it or could not say.
     AskAgain(usize),
 
     /// A deal's condition was fulfilled at this moment.
@@ -62,6 +62,8 @@ pub enum Event<'a, T: Terms> {
     Reported { part: usize, record: Record, is_whole: bool, is_remote: bool },
     /// What a witness has of it.
     Testified(Fact, T::Witness),
+    /// It had this end, and every ledger had confirmed that it repeats the owner's payment.
+    Repeated(crate::End, T::Owner),
     /// All who may have a record of it have reported.
     Judged(Findings<'a>),
     /// It has been judged, and its ID leads to another try.
@@ -111,7 +113,9 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             }
             Event::VoteWaived(part) => self.pass(part, Stage::Asked, Stage::Held),
             Event::RecalledElsewhere(part) => self.pass(part, Stage::Recalled, Stage::Done),
-            Event::AskAgain(part) => self.pass(part, Stage::Revived, Stage::Revived),
+            Event::AskAgain(part) => [Stage::Revived, Stage::Unmarked, Stage::Unknown]
+                .into_iter()
+                .for_each(|it| self.pass(part, it, it)),
             Event::Fulfilled(now) => self.fulfil(now),
             Event::Refund(reason) => self.refund(reason),
             Event::Drop(reason) => self.drop_for(reason),
@@ -130,6 +134,10 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
                 self.hear_report(part, record, is_whole, is_remote)
             }
             Event::Testified(fact, witness) => self.hear_testimony(fact, witness),
+            Event::Repeated(end, owner) => {
+                self.end_as(end);
+                self.head.set_bar(Bar::Paid { owner, is_asked: true });
+            }
             Event::Judged(findings) => self.judge(findings),
             Event::Disowned => self.bar_refund(),
             Event::VoteVoided => self.end_as(crate::End::Dropped),

@@ -69,6 +69,9 @@ pub(super) enum Task {
     /// Frees this ledger's unbacked holds, after one try and up to another.
     #[serde(rename = "SweepThrough")]
     SweepThrough(String, u64, u64),
+    /// As `AskAgain`, for anything that the part owes. The last is the pause.
+    #[serde(rename = "AskAfter")]
+    AskAfter(u64, usize, u64, u64),
 }
 
 /// Only the kernel ever holds it.
@@ -160,7 +163,10 @@ impl Task {
                 return super::recruiting::recruit(this, &directory, done).await;
             }
             Self::AskAgain(number, part, history) => {
-                sleep(Duration::from_secs(2)).await;
+                tail!(Escrow::run_errand(this, Self::AskAfter(number, part, history, 2000)))
+            }
+            Self::AskAfter(number, part, history, pause_ms) => {
+                sleep(Duration::from_millis(pause_ms)).await;
                 return this.update(|escrow| escrow.ask_again(number, part, history));
             }
             Self::AwaitRepeat(vigil) => match vigil.step(this).await {

@@ -16,6 +16,7 @@ use super::{
     manifest::{HEARD, Manifest, Message, Timeout},
     round::{InHand, Round, find},
     settle::Next,
+    suspects::is_trap,
 };
 use crate::{
     Cause,
@@ -288,6 +289,7 @@ impl Escrow {
             if is_revived && self.awaits_upgrade(it, part, said.as_ref().ok().and_then(Option::as_ref)) {
                 continue;
             }
+            let has_trapped = said.as_ref().is_err_and(|error| !message.is_vote && is_trap(error));
             let answer = match said {
                 Ok(objection) => Ok(objection.map(vetted)),
                 Err(error) => {
@@ -307,7 +309,10 @@ impl Escrow {
                 self.suspects.add(number);
             }
             is_refused |= effects.stall;
-            is_lost |= effects.resync;
+            match effects.resync && has_trapped {
+                true => self.put_off(this, it, part),
+                false => is_lost |= effects.resync,
+            }
         }
         if is_refused {
             self.stall(this, &message.ledger);

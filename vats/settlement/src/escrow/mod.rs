@@ -71,7 +71,7 @@ use migrate::{Earlier, LegId, Restores, Run};
 use open::OpenTries;
 pub use outcomes::{Decided, EscrowReader, EscrowReaderCalls, Filter, Posting};
 use payees::Payees;
-use recovery::{Act, BookIndex, Restoration};
+use recovery::{Act, BookIndex, Restoration, in_this_history};
 pub use recovery::{CONDITIONS_GRANT, EscrowAgent, EscrowAgentCalls};
 use replies::Clients;
 use routes::Splits;
@@ -634,7 +634,7 @@ impl Escrow {
     /// Breaks a teller, wherever its reference is. It may be repeated.
     pub async fn revoke_teller(this: Ref<Self>, teller: Ref<Teller>) -> Result<()> {
         if !teller.is_own() {
-            crate::check_is_broken(teller.cast(), "teller of this escrow").await?;
+            in_this_history(crate::check_is_broken(teller.cast(), "teller of this escrow")).await??;
         }
         this.update(|escrow| escrow.end_teller(this, teller));
         recorded(this).await
@@ -674,7 +674,7 @@ impl Escrow {
             || given.cast::<Desk>().is_own()
             || given.cast::<EscrowReader>().is_own())
         {
-            crate::check_is_broken(given, "teller, desk or reader of this escrow").await?;
+            in_this_history(crate::check_is_broken(given, "teller, desk or reader of this escrow")).await??;
         }
         this.update(|escrow| {
             escrow.connected_for(this, given.cast()).inspect(|ledger| escrow.end_connection(ledger));
@@ -867,7 +867,7 @@ impl Desk {
         limit: Option<usize>,
     ) -> Result<Page<ItemOutcome, u32>> {
         let escrow = this.read(|desk| desk.escrow);
-        escrow.read(|escrow| escrow.check_gift(this))?;
+        escrow.read(|escrow| escrow.find_for(this, || escrow.files.status(&id)))?;
         let page = files::outcomes(escrow, &id, after, limit).await?;
         ensure!(this.is_own(), "this reference has been revoked");
         Ok(page)
@@ -879,8 +879,8 @@ impl Desk {
     }
 
     /// Whether a version before 0.6 has run the escrow, or any ledger that it has connected.
-    pub fn predates_keys(&self) -> bool {
-        self.escrow.read(|escrow| escrow.has_old_ledger)
+    pub fn predates_keys(&self, this: Ref<Self>) -> Result<bool> {
+        self.escrow.read(|escrow| escrow.check_gift(this).map(|()| escrow.has_old_ledger))
     }
 }
 

@@ -7,6 +7,7 @@ use vatkeep_sdk::{granted, member, prelude::*};
 use super::{
     Act, Desk, Escrow, Teller,
     connections::{self, Asker},
+    recovery::in_this_history,
 };
 use crate::{
     Accounts, Cause, PATIENCE, check_name,
@@ -74,7 +75,7 @@ pub(super) async fn enlist(this: Ref<Escrow>, name: &str, address: &str, anew: b
 
 pub(super) async fn connect_at(this: Ref<Escrow>, name: &str, address: &str, asker: Asker) -> Result<()> {
     let claim = this.read(|_| granted::<Door>(address, wire::GRANT).claim());
-    _ = timeout(3 * PATIENCE, claim).await;
+    in_this_history(timeout(3 * PATIENCE, claim)).await?.ok();
     let unavailable =
         |why: &str| Cause::LedgerUnavailable.refusal(format!("`{name}` cannot be connected: {why}"));
     let mandate = match claim.settled() {

@@ -3,13 +3,13 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Courier, Escrow, Outcome, Status, Task,
+    Act, Courier, Escrow, Outcome, Status, Task,
     attempt::{Event, Head, Terms, Try},
     manifest::HEARD,
     replies::{Outbox, Reply},
     tries::{Home, Near},
 };
-use crate::wire::End;
+use crate::{party::Role, wire::End};
 
 pub(super) struct InHand {
     pub number: u64,
@@ -151,7 +151,7 @@ impl Escrow {
 
     /// Lists the outcomes that are new.
     pub(super) fn announce(&mut self, round: &mut Round) {
-        let mut listed = Vec::new();
+        let (mut listed, mut repeats) = (Vec::new(), Vec::new());
         for InHand { number, attempt } in round {
             let Some(outcome) = attempt.proven_outcome() else { continue };
             let has_paid = attempt.end() == Some(End::Committed);
@@ -167,6 +167,12 @@ impl Escrow {
                 continue;
             }
             attempt.apply(Event::Listed);
+            if !has_paid {
+                repeats.extend(self.repeat_to_log(*number, attempt));
+            }
+        }
+        if !repeats.is_empty() {
+            self.log(&Act::Repeats(repeats));
         }
         if !listed.is_empty() && self.outcomes.feed.is_another_second() {
             self.retention.read_clocks(&mut self.clocks);
@@ -200,7 +206,7 @@ impl Escrow {
             if attempt.is_finished() {
                 finished.push(*number);
                 self.recovery.note_finished(*number);
-                self.suspects.remove(*number);
+                self.suspects.note_finished(*number, &attempt.id);
                 if self.spared.note_finished(*number) {
                     self.outcomes.exported.insert(&(Time(0), *number), &());
                 }

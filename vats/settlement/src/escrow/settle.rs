@@ -7,6 +7,7 @@ use vatkeep_sdk::{Eventual, prelude::*};
 use super::{
     Desk, Escrow, Settlement, Status, WaitUntil,
     attempt::{Head, Terms, Try},
+    book::Found,
     deadline::Deadline,
     flight::{Aloft, Flight},
     known::{Known, unknown_ledger},
@@ -93,10 +94,14 @@ pub(super) async fn settle(
 impl Escrow {
     fn begin(&mut self, this: Ref<Self>, settlement: &Settlement, desk: Option<Ref<Desk>>) -> Result<Next> {
         desk.map_or(Ok(()), |desk| self.check_gift(desk))?;
-        settlement.check_secret()?;
         let (id, is_operator) = (Id::of(&settlement.id), desk.is_none());
         let payer = settlement.id_per_payer.then(|| self.only_payer(this, &settlement.legs)).transpose()?;
         if let Some(found) = self.find_by(&settlement.id, &id, payer.as_ref()) {
+            // A restored arbiter has lost the secret, but shows the very promise that the deal waits for.
+            if !matches!(&found, Found::Kept(kept) if kept.when.is_some() && kept.when == settlement.when.map(fingerprint))
+            {
+                settlement.check_secret()?;
+            }
             let scope = self.check_repeater(&settlement.legs);
             if scope.is_ok()
                 && let Some(next) = self.take_when(this, &found, settlement, is_operator)?

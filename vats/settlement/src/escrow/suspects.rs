@@ -5,6 +5,20 @@
 
 use vatkeep_sdk::prelude::*;
 
+use super::{Courier, Escrow, Task, attempt::Event, round::InHand};
+use crate::id::Id;
+
+const FAILING: Alarm = Alarm::new(
+    "failing_leg",
+    "A ledger traps whenever it is told how this settlement stands, so its money there stays on hold. That kernel's log says why. \
+     It is told again at least once a minute.",
+);
+
+pub(super) fn is_trap(error: &Error) -> bool {
+    matches!(error.code(), Some(Code::Trapped | Code::OutOfFuel | Code::OutOfMemory))
+        && error.effect() == Some(Effect::DidNotRun)
+}
+
 #[section]
 #[derive(Default)]
 #[serde(transparent)]
@@ -43,9 +57,23 @@ impl Suspects {
         self.get(first).inspect(|_| self.set(heir, false)) == Some(true)
     }
 
-    pub fn remove(&mut self, number: u64) {
+    pub fn note_finished(&mut self, number: u64, id: &Id) {
         if !self.is_empty() && self.tries.remove(&number).is_some() {
             self.count -= 1;
+            FAILING.clear(id);
         }
+    }
+}
+
+impl Escrow {
+    /// For a part that must be sent again, and at which its ledger has trapped. That has lost nothing, so its link stays open for
+    /// the others. The pause grows with the try's age, in case the ledger traps at them all.
+    #[cold]
+    pub(super) fn put_off(&mut self, this: Ref<Self>, InHand { number, attempt }: &mut InHand, part: usize) {
+        attempt.apply(Event::Sent(part));
+        self.suspects.add(*number);
+        FAILING.raise(&attempt.id);
+        let pause_ms = (attempt.begun().elapsed().as_millis() as u64 / 4).clamp(1000, 60_000);
+        Courier::spawn(this, Task::AskAfter(*number, part, incarnation(), pause_ms));
     }
 }

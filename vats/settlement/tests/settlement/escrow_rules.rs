@@ -87,6 +87,135 @@ fn a_trap_costs_only_the_settlement_at_fault_and_not_its_id() {
 }
 
 #[test]
+fn an_end_at_which_a_ledger_always_traps_holds_up_no_other() {
+    let world = World::new();
+    let market = Market::native(&world);
+    world.upgrade(market.banks[1], "ledger", brittle(Rc::default(), |it| has(it, b"poison")), ()).unwrap();
+    let stuck =
+        market.escrow.settle(Settlement { note: Some(b"poison".to_vec().into()), ..market.swap("stuck", 1) });
+    for turn in 0..30 {
+        let others = Vec::from_iter((0..12).map(|nth| market.settle(&format!("{turn} {nth}"), 1)));
+        world.run();
+        assert!(others.into_iter().all(|it| it.poll().unwrap().unwrap().applied));
+        world.advance(Duration::from_millis(300));
+    }
+    assert_eq!(
+        (stuck.wait().unwrap().in_doubt, market.alarms(market.hub)),
+        (vec![1], vec![("failing_leg".into(), 1)])
+    );
+    world.upgrade(market.banks[1], "ledger", ledger::run, ()).unwrap();
+    world.advance(A_WHILE);
+    market.assert_nothing_frozen();
+}
+
+/// While it recovers, and afterwards, a desk or a reader says what it had said, or that the call is to be repeated.
+#[test]
+fn no_look_up_of_a_restored_escrow_says_less_than_before() {
+    for seed in 0..24 {
+        let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new());
+        let market = Enrolled::new(&world);
+        let (spare, escrow) = (market.spare(), market.escrow);
+        let given = [escrow.desk().wait().unwrap().cast::<Any>(), escrow.reader().wait().unwrap().cast()];
+        let [desk, reader] = given.map(|it| world.remote(it).pin());
+        let within = |it: &Market| _ = it.exchange("within", &[(0, 1, -1), (0, 2, 1)]).poll();
+        spare.pay("repeat", 1);
+        within(&spare);
+        world.run();
+        let mut backup = back_up(&world, &[market.hub]);
+        [("paid", 1), ("short", 5000), ("repeat", 1)]
+            .into_iter()
+            .for_each(|(id, sum)| _ = market.settle(id, sum));
+        within(&market);
+        let payer = Payer { ledger: market.tellers[0], account: 1 };
+        let (ledgers, items) = (vec![market.tellers[1]], vec![Payment(0, 2, 1, None)]);
+        escrow.submit_file(PaymentFile {
+            id: "file".into(),
+            payer,
+            ledgers,
+            items,
+            count: None,
+            first: 0,
+            timeout_ms: None,
+        });
+        if seed % 2 == 1 {
+            (0..random.u8(..16)).for_each(|_| _ = world.step());
+            backup = back_up(&world, &[market.hub]);
+        }
+        world.advance(A_WHILE);
+        let ask = || {
+            let mut answers = Vec::new();
+            for (id, given) in ["paid", "short", "repeat", "within", "file/0"]
+                .into_iter()
+                .flat_map(|id| [(id, desk), (id, reader)])
+            {
+                answers.push(given.cast::<Desk>().status(id).wait().map(|it| it.map(|it| it.outcome)));
+                answers.push(
+                    given.cast::<Desk>().evidence(id, None).wait().map(|it| it.map(|it| it.status.outcome)),
+                );
+            }
+            let desk = desk.cast::<Desk>();
+            answers.push(desk.file("file").wait().map(|it| it.map(|_| Outcome::Committed)));
+            // An empty page says nothing.
+            let item = desk.file_outcomes("file", None, None).wait();
+            answers
+                .push(item.map(|page| page.rows.first().map_or(Some(Outcome::Committed), |it| it.outcome)));
+            answers
+        };
+        let before = ask();
+        assert!(
+            before.iter().all(|it| matches!(it, Ok(Some(Outcome::Committed | Outcome::Refunded)))),
+            "{before:?}"
+        );
+        world.cut(market.hub, [market.home, market.banks[0], market.banks[1]][random.usize(..3)]);
+        restore(&world, &backup);
+        for (now, before) in ask().iter().zip(&before) {
+            let is_put_off = now.as_ref().is_err_and(|it| it.data::<Refusal>().is_some_and(|it| it.repeat));
+            assert!(is_put_off || now == before, "seed {seed}: {now:?}");
+        }
+        world.heal();
+        world.advance(A_WHILE);
+        assert_eq!(ask(), before, "seed {seed}");
+        let outcomes = escrow.outcomes(None, None, None).wait().unwrap().rows;
+        assert_eq!(
+            (outcomes.len(), outcomes.iter().filter(|it| it.settled_by.is_some()).count()),
+            (6, 2),
+            "seed {seed}"
+        );
+        market.assert_nothing_frozen();
+    }
+}
+
+#[test]
+#[should_panic(expected = "its code has changed")]
+fn known_issue_a_restored_escrow_loses_a_refunds_code() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let backup = back_up(&world, &[market.hub]);
+    let code = market.settle("short", 5000).wait().unwrap().code;
+    restore(&world, &backup);
+    assert_eq!(market.escrow.status("short").wait().unwrap().unwrap().code, code, "its code has changed");
+}
+
+#[test]
+fn a_connection_that_waited_in_a_backup_undoes_no_later_disconnect() {
+    for steps in 0..12 {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let own = world.deploy::<Ledger>(market.hub, "own", ledger::run, ());
+        market.enrol(own, None);
+        own.mandate("hub", any_terms()).wait().unwrap();
+        own.share_mandate("hub", vec![market.hub.address_of("escrow")]).wait().unwrap();
+        let connecting = market.escrow.connect_at("own", market.hub.address_of("own"));
+        (0..steps).for_each(|_| _ = world.step());
+        let backup = back_up(&world, &[market.hub]);
+        connecting.wait().unwrap();
+        market.escrow.disconnect("own").wait().unwrap();
+        restore(&world, &backup);
+        assert_eq!(market.escrow.disconnected(vec!["own".to_owned()]).wait(), Ok(vec![true]), "{steps}");
+    }
+}
+
+#[test]
 fn a_payees_full_disk_uses_up_no_id() {
     let world = World::new();
     let market = Market::native(&world);

@@ -46,6 +46,7 @@ impl<'w> Scheme<'w> {
             reference: Some("r".repeat(140)),
             note: Some(vec![7; 300].into()),
             timeout_ms: Some(random.u64(1000..40_000)),
+            may_wait: random.u8(..4) == 0,
             id_per_payer: random.bool(),
             ..Settlement::new(id, legs)
         }

@@ -11,21 +11,41 @@ use crate::{
     },
     id::Id,
     packing::unpack,
-    party::{Life, Needs},
+    party::{Life, Needs, Party, Role},
+    wire::{End, Owner},
 };
 
+/// A try's number and end, the one that had paid, and its ID and terms.
+pub(crate) type Repeat = (u64, End, Owner, Bytes);
+
 impl Escrow {
+    /// For a try that is called committed since another had paid. No client waits for the directory to have it.
+    pub(in crate::escrow) fn repeat_to_log(&self, number: u64, attempt: &Try) -> Option<Repeat> {
+        let owner = attempt.owner().filter(|_| self.party().read(Party::is_enrolled))?;
+        Some((number, attempt.end()?, Owner::clone(owner), attempt.for_log()))
+    }
+
+    pub(super) fn replay_repeats(&mut self, repeats: Vec<Repeat>) -> usize {
+        let round = repeats.into_iter().filter_map(|(number, end, owner, logged)| {
+            let mut it = self.logged_try(number, &logged)?;
+            it.attempt.apply(Event::Repeated(end, owner.into()));
+            Some(it)
+        });
+        self.reopen(round.collect())
+    }
+
     pub(super) fn life_of(&self, act: Act) -> Life {
-        let of_tries = |numbers: Vec<u64>| Life::While {
+        let of_tries = |numbers: Vec<u64>, needed_by| Life::While {
             // Each try of an act counts, so no two acts share a subject unless they have the same tries.
             subject: format!("tries {}", blake3::hash(&crate::packing::pack(&numbers))),
             is_kept: numbers.iter().any(|number| self.tries.contains(*number)),
-            needed_by: Needs::All,
+            needed_by,
         };
         match act {
             Act::Note(note) => note.life(),
-            Act::Facts(_, facts) => of_tries(facts.iter().map(|it| it.0).collect()),
-            Act::Ended(ends) => of_tries(ends.iter().map(|it| it.0).collect()),
+            Act::Facts(_, facts) => of_tries(facts.iter().map(|it| it.0).collect(), Needs::All),
+            Act::Ended(ends) => of_tries(ends.iter().map(|it| it.0).collect(), Needs::All),
+            Act::Repeats(repeats) => of_tries(repeats.iter().map(|it| it.0).collect(), Needs::Nobody),
             Act::File(id, _) => Life::While {
                 is_kept: self.files.status(&id).is_some(),
                 subject: format!("file {id}"),

@@ -22,7 +22,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, attempt::Event, links::Link};
 use crate::{
-    SLICE_ROWS,
+    Cause, SLICE_ROWS,
     ledger::{LedgerAgent, LedgerAgentCalls},
     party::{self, DIRECTORY, Gift, Note, Party, Role, SILENT, Tie},
 };
@@ -36,6 +36,17 @@ const CLOSED: Alarm = Alarm::new(
 const UNWITNESSED: &str = "the escrow has settled within its own kernel with no witness, and any such settlement since the backup \
                            is lost; call `open_without` with \"directory\", and have clients repeat those in their first order";
 const STRANGER: &str = "this escrow has forgotten it; `connect` it again";
+
+/// For a wait before a change. A backup may hold its call, whose change has since been made and then undone.
+pub(super) async fn in_this_history<T>(wait: impl IntoFuture<Output = T>) -> Result<T> {
+    let history = incarnation();
+    let result = wait.await;
+    let refusal = || {
+        Cause::LedgerUnavailable
+            .refusal("the escrow was restored meanwhile; repeat this if it is still wanted")
+    };
+    (incarnation() == history).then_some(result).ok_or_else(refusal)
+}
 
 /// The last is the escrow's own root.
 pub(super) type Helpers = (Ref<Party>, Ref<EscrowAgent>, Ref<Escrow>);
@@ -113,6 +124,8 @@ pub(crate) enum Act {
     SkippedAt(Time),
     /// The gift ID of a teller that a desk gave.
     Payee(u64),
+    /// Tries that were called committed since another had paid their ID. No ledger keeps that.
+    Repeats(Vec<logged::Repeat>),
 }
 
 impl From<Note> for Act {
@@ -276,6 +289,7 @@ impl Role for Escrow {
             Act::InsideLogged(left_out) => self.replay_inside_logged(left_out),
             Act::JointLoss(ledger, stands) => self.recovery.set_joint_loss(&ledger, stands),
             Act::Facts(at, facts) => return Ok(self.replay_facts(at, &facts)),
+            Act::Repeats(repeats) => return Ok(self.replay_repeats(repeats)),
             Act::SkippedAt(at) => self.party().update(|party| party.note_skipped(at)),
             Act::UpgradedAt(at) => self.party().update(|party| party.note_upgraded(at)),
             Act::Funded(number, deal) => return Ok(self.replay_funded(number, &deal)),

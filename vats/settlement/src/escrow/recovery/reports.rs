@@ -261,7 +261,7 @@ impl Escrow {
             attempt.end() == Some(End::Committed)
                 || other < *number && self.attempt(other).is_some_and(is_undecided)
         };
-        if attempt.end() != Some(End::Dropped)
+        if (attempt.end() != Some(End::Dropped) || attempt.owner().is_some())
             && self.numbers.get(&key).is_none_or(|it| it != *number && gives_way(it))
         {
             self.numbers.insert(&key, number);
