@@ -2,14 +2,19 @@
 //!
 //! Both are in the same backup, so a companion is never ahead of its party, and reads again what that recovers. What it
 //! cannot work out from rows it keeps as *notes* in the party's log, which the directory gives back after a restore.
-//! One call does all the reading. Others wait for it with [`catch_up`].
+//! One call does all the reading. Others wait for it with [`catch_up`]. It takes a page in [slices](unread), and after a trap it
+//! asks for less and takes less.
 
+mod unread;
+
+pub(crate) use unread::Rows;
+use unread::{PageEnd, Portion, Unread, keep};
 use vatkeep_sdk::{
     Cancelled, Object, Restart,
     abi::Value,
     cbor,
     prelude::*,
-    serde::{Deserialize, Serialize, de::DeserializeOwned},
+    serde::{Serialize, de::DeserializeOwned},
 };
 
 use crate::{Bell, PATIENCE, Page, SLICE_ROWS, for_now};
@@ -41,7 +46,8 @@ pub(crate) trait Companion: Object {
     /// With this ID, the party can be told to drop the note.
     fn see_note(&mut self, _note: &Self::Note, _id: u64) {}
     fn pack(row: &Self::EarlierRow) -> Bytes;
-    fn take_rows(&mut self, packed: &[u8]);
+    /// It is called again with those that it leaves.
+    fn take_rows(&mut self, rows: &mut Rows<'_>);
     /// Whether it keeps any where version 0.7 does not look.
     fn has_shelved_rows(&self) -> bool;
     /// The party had pruned its rows up to this one before they were read.
@@ -77,11 +83,15 @@ pub(crate) struct Place {
     traps: Option<(u32, Moment)>,
     /// Its party's. A reader's deed names one, which ends if a recovery skips the log that has the revocations.
     #[serde(default, rename = "eras")]
-    eras: Vec<u64>,
+    pub eras: Vec<u64>,
     /// Whether the party lacked nothing, as a reading was last served. Open calls of version 0.7 go by the promise's own value,
     /// which is false once they would miss rows.
     #[serde(default, rename = "was_whole")]
     was_whole: bool,
+    #[serde(default, rename = "unread")]
+    unread: Option<Unread>,
+    #[serde(default, rename = "portion")]
+    portion: Portion,
 }
 
 /// A page of the party's rows.
@@ -157,6 +167,8 @@ impl Place {
             traps: None,
             eras: Vec::new(),
             was_whole: false,
+            unread: None,
+            portion: Portion::default(),
         }
     }
 
@@ -177,6 +189,7 @@ impl Place {
     /// Returns when to begin again, unless that is planned already. Each trapped call is kept, so the pauses grow.
     pub fn note_trap(&mut self, failure: &SendFailure) -> Option<Moment> {
         warn!("work that no caller waits for has failed, and will begin again: {}", failure.error);
+        self.portion.shrink();
         let count = match self.traps {
             Some((_, at)) if Moment::now() < at => return None,
             Some((count, at)) if Moment::now() < at + CALM => (count + 1).min(9),
@@ -210,31 +223,33 @@ pub(crate) fn take_over(call: Cancelled) -> Result<Option<Restart>> {
     })
 }
 
-/// Each with its bytes.
-pub(crate) fn unpack_rows<'a, R: Deserialize<'a>>(
-    mut packed: &'a [u8],
-) -> impl Iterator<Item = (R, &'a [u8])> {
-    std::iter::from_fn(move || {
-        let (row, rest) =
-            (!packed.is_empty()).then(|| postcard::take_from_bytes(packed).expect("its party packed it"))?;
-        Some((row, packed.split_off(..packed.len() - rest.len())?))
-    })
-}
-
 /// Reads one page. A call that waits saves all that it has read, so a `tail!` should follow.
 pub(crate) async fn read<C: Companion>(this: Ref<C>, round: u64) -> Reading {
+    if this.read(|it| it.place().unread.is_some()) {
+        // A slice has a crank of its own.
+        sleep(Duration::ZERO).await;
+        let slice = is_latest(this, round).then(|| this.update(|it| take_unread(it, this)));
+        return slice.flatten().unwrap_or(Reading::Behind);
+    }
     let history = incarnation();
-    let (party, first, cursor, last) = this.update(|it| {
+    let (party, first, cursor, last, most) = this.update(|it| {
         let place = it.place_mut();
         if place.served.is_none() {
             place.served = place.waiting.take().map(|(_, resolver)| resolver);
         }
-        (place.party, place.notes, place.cursor.clone(), place.last)
+        (place.party, place.notes, place.cursor.clone(), place.last, place.portion.0)
     });
-    let notes = party.call::<Notes>("notes", (vatkeep_sdk::address(), first, last));
-    let (mut notes, mut page) = join(notes, party.call::<Packed>(C::LISTING, (&cursor,))).await;
+    let ask_for_notes = || party.call::<Notes>("notes", (vatkeep_sdk::address(), first, last));
+    let notes = ask_for_notes();
+    let whole_page = || party.call::<Packed>(C::LISTING, (&cursor,));
+    let (mut notes, mut page) =
+        join(notes, most.map_or_else(whole_page, |most| party.call(C::LISTING, (&cursor, most)))).await;
+    // A party that has yet to be upgraded takes no bound.
+    if most.is_some() && page.as_ref().is_err_and(|error| error.code() == Some(Code::BadArguments)) {
+        (notes, page) = join(ask_for_notes(), whole_page()).await;
+    }
     if page.as_ref().is_err_and(|error| error.code() == Some(Code::NoSuchMethod)) {
-        let asked = party.call::<Notes>("notes", (vatkeep_sdk::address(), first, last));
+        let asked = ask_for_notes();
         let earlier = party.call::<Page<C::EarlierRow, String>>(C::EARLIER_LISTING, (cursor, SLICE_ROWS));
         let (again, earlier) = join(asked, earlier).await;
         let packed = |Page { rows, next, more }: Page<_, _>| Packed {
@@ -255,15 +270,14 @@ pub(crate) async fn read<C: Companion>(this: Ref<C>, round: u64) -> Reading {
     })
 }
 
+pub(crate) fn has_trapped(error: &Error) -> bool {
+    matches!(error.code(), Some(Code::Trapped | Code::OutOfFuel | Code::OutOfMemory))
+}
+
 fn take<C: Companion>(it: &mut C, this: Ref<C>, notes: &Notes, page: &Result<Packed>) -> Result<Reading> {
-    for note in &notes.notes {
-        let (note, rest) = postcard::take_from_bytes(note)
-            .map_err(|_| "this code cannot read its notes; upgrade the vat")?;
-        rest.first_chunk().inspect(|id| it.see_note(&note, u64::from_le_bytes(**id)));
-        it.take_note(this, note);
-    }
+    let has_taken_all = take_notes(it, this, &notes.notes)?;
     it.place_mut().notes = notes.next.unwrap_or(it.place().notes + notes.notes.len() as u64);
-    if notes.more {
+    if notes.more || !has_taken_all {
         return Ok(Reading::Behind);
     }
     let may_answer = it.is_ready() || !notes.whole;
@@ -275,22 +289,76 @@ fn take<C: Companion>(it: &mut C, this: Ref<C>, notes: &Notes, page: &Result<Pac
         it.lack_rows(notes.pruned);
         return Ok(Reading::Behind);
     }
+    if page.as_ref().is_err_and(has_trapped) {
+        place.portion.shrink();
+    }
     let Packed { rows, count, next, more } = page.as_ref().map_err(Error::clone)?;
-    if !rows.is_empty() {
-        crate::declare_rows(*count as usize);
-        it.take_rows(rows);
-    }
-    let place = it.place_mut();
     (place.cursor, place.last) = (next.clone(), place.last + count);
-    if let Some(served) = place.served.take_if(|_| !more && may_answer) {
-        place.was_whole = notes.whole;
-        served.fulfil(notes.whole && !it.has_shelved_rows());
-    }
-    Ok(match () {
+    let reading = match () {
         () if *more => Reading::Behind,
         () if !notes.whole => Reading::Unsure,
         () if *count == 0 => Reading::Quiet,
         () => Reading::Busy,
+    };
+    let whole = (!more && may_answer).then_some(notes.whole);
+    if !rows.is_empty() {
+        crate::declare_rows(*count as usize);
+    }
+    Ok(take_rows(it, rows, None, PageEnd { history: incarnation(), reading, whole }))
+}
+
+/// Keeps those that this crank has no room for. Returns whether there were none.
+fn take_notes<C: Companion>(it: &mut C, this: Ref<C>, notes: &[Bytes]) -> Result<bool> {
+    let read = |note| postcard::take_from_bytes::<C::Note>(note);
+    let all = notes.iter().map(|note| read(note)).collect::<Result<Vec<_>, _>>();
+    let all = all.map_err(|_| "this code cannot read its notes; upgrade the vat")?;
+    let mut taken = 0;
+    for (note, rest) in all.into_iter().take(it.place().portion.most()).sliced() {
+        rest.first_chunk().inspect(|id| it.see_note(&note, u64::from_le_bytes(**id)));
+        it.take_note(this, note);
+        taken += 1;
+    }
+    let is_all = taken == notes.len();
+    it.place_mut().unread = (!is_all).then(|| Unread::Notes(keep(notes[taken..].to_vec())));
+    // The rows need a crank of their own.
+    Ok(is_all && (taken == 0 || !is_spent()))
+}
+
+/// The same for rows. After the last, it answers those who waited for their page.
+fn take_rows<C: Companion>(it: &mut C, packed: &[u8], kept: Option<Promise<Bytes>>, end: PageEnd) -> Reading {
+    let mut rows = Rows::new(packed, it.place().portion);
+    if !packed.is_empty() {
+        it.take_rows(&mut rows);
+        it.place_mut().portion.grow();
+    }
+    let (place, rest) = (it.place_mut(), rows.rest());
+    let kept = || kept.unwrap_or_else(|| keep(rest.to_vec().into()));
+    place.unread = (!rest.is_empty()).then(|| Unread::Rows(kept(), rest.len(), end));
+    if !rest.is_empty() || end.history != incarnation() {
+        return Reading::Behind;
+    }
+    if let Some(whole) = end.whole
+        && let Some(served) = place.served.take()
+    {
+        place.was_whole = whole;
+        served.fulfil(whole && !it.has_shelved_rows());
+    }
+    end.reading
+}
+
+/// Takes a slice of the rest of the last page, which an earlier crank has kept.
+fn take_unread<C: Companion>(it: &mut C, this: Ref<C>) -> Option<Reading> {
+    const KEPT: &str = "it was fulfilled as it was made";
+    Some(match it.place_mut().unread.take()? {
+        Unread::Notes(kept) => {
+            take_notes(it, this, &kept.settled().and_then(Result::ok).expect(KEPT))
+                .expect("they were read before");
+            Reading::Behind
+        }
+        Unread::Rows(kept, left, end) => {
+            let rows = kept.settled().and_then(Result::ok).expect(KEPT);
+            take_rows(it, &rows[rows.len() - left..], Some(kept), end)
+        }
     })
 }
 
@@ -360,6 +428,15 @@ pub(crate) async fn be_informed<C: Companion>(this: Ref<C>) -> Result<()> {
 /// Returns once the note is in force, and no restore can undo it.
 pub(crate) async fn note<C: Companion>(this: Ref<C>, note: &C::Note) -> Result<()> {
     await_note(this, write(this.read(|it| it.place().party), random(), note)).await
+}
+
+/// The same, for a call that has waited since it began in that `history`. A backup may have such a call, whose note was written
+/// and later undone.
+pub(crate) async fn note_in<C: Companion>(this: Ref<C>, history: u64, note: &C::Note) -> Result<()> {
+    if history != incarnation() {
+        return Err(for_now("unavailable", "the kernel was restored"));
+    }
+    self::note(this, note).await
 }
 
 /// The second half of [`note`], with what [`write`] has given.

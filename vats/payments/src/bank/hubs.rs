@@ -5,7 +5,7 @@ use vatkeep_sdk::{Data, granted, prelude::*};
 use super::{Bank, Note, RELAYED, THE_HUB, THE_LEDGER};
 use crate::{
     Bell, PATIENCE, answer, answer_if_served, check_address,
-    companion::{be_informed, note},
+    companion::{be_informed, note_in},
     heard,
     hub::{self, CONNECTING, MOST_HUBS, Switch, SwitchCalls},
 };
@@ -79,17 +79,26 @@ pub(super) async fn join(bank: Ref<Bank>, hub: &str, hubs: &[String]) -> Result<
     check_address(hub)?;
     ensure!(hubs.len() <= MOST_HUBS, "a scheme has at most {MOST_HUBS} hubs");
     hubs.iter().try_for_each(|it| check_address(it))?;
+    let history = incarnation();
     be_informed(bank).await?;
     let from = bank.read(|bank| bank.hub.clone());
     let arrival = granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).arrive(hubs.to_vec(), from);
     answer_if_served(THE_HUB, RELAYED, arrival).await?;
-    note(bank, &Note::JoinScheme(hub.to_owned(), hubs.to_vec())).await
+    note_in(bank, history, &Note::JoinScheme(hub.to_owned(), hubs.to_vec())).await
 }
 
-pub(super) async fn enlist(bank: Ref<Bank>, hub: &str, anew: bool) -> Result<()> {
+pub(super) async fn enlist(bank: Ref<Bank>, hub: &str, anew: bool, name: Option<&str>) -> Result<()> {
     check_address(hub)?;
     let ledger = bank.read(|bank| bank.place.party).call::<String>("address", ());
     let ledger = answer(THE_LEDGER, PATIENCE, ledger).await?;
-    let enlisted = granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).enlist(ledger, anew);
-    answer(THE_HUB, CONNECTING + PATIENCE, enlisted).await
+    let switch = granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE);
+    let enlisted = switch.enlist(&ledger, anew, name.map(str::to_owned));
+    let answered = answer(THE_HUB, CONNECTING + PATIENCE, enlisted).await;
+    match enlisted.settled() {
+        // A hub that has yet to be upgraded takes no name.
+        Some(Err(error)) if error.code() == Some(Code::BadArguments) => {
+            answer(THE_HUB, CONNECTING + PATIENCE, switch.call("enlist", (ledger, anew))).await
+        }
+        _ => answered,
+    }
 }

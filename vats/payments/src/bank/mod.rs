@@ -310,8 +310,8 @@ impl Companion for Bank {
         crate::parts::pack(&entry.seen())
     }
 
-    fn take_rows(&mut self, packed: &[u8]) {
-        self.take_packed(packed);
+    fn take_rows(&mut self, rows: &mut companion::Rows<'_>) {
+        self.take_packed(rows);
     }
 
     fn has_shelved_rows(&self) -> bool {
@@ -499,8 +499,14 @@ impl Bank {
     }
 
     /// Has a hub connect the ledger, with the mandate that is shared with its escrow. With `anew` it does so again, as for a renewed mandate.
-    pub async fn enlist(this: Ref<Self>, hub: String, anew: Option<bool>) -> Result<()> {
-        hubs::enlist(this, &hub, anew == Some(true)).await
+    /// With a `name`, it fails unless the hub knows the bank by that.
+    pub async fn enlist(
+        this: Ref<Self>,
+        hub: String,
+        anew: Option<bool>,
+        name: Option<String>,
+    ) -> Result<()> {
+        hubs::enlist(this, &hub, anew == Some(true), name.as_deref()).await
     }
 
     /// Sets all or none. An alias that leads to another account moves only if its row names that.
@@ -947,7 +953,7 @@ impl Counter {
     }
 
     /// For each packed list of aliases, a packed list of what it has found.
-    pub async fn resolve_all(this: Ref<Self>, lists: Vec<Bytes>) -> Result<Vec<Bytes>> {
+    pub async fn find_all(this: Ref<Self>, lists: Vec<Bytes>) -> Result<Vec<Bytes>> {
         Ok(called_by_hub(this).await?.read(|bank| bank.accounts_of(&lists)))
     }
 

@@ -358,7 +358,7 @@ impl Bank {
             if !open.is_empty() {
                 let call = granted::<Switch>(&hub, hub::GRANT)
                     .with_expiry(PATIENCE)
-                    .transfer_all(crate::parts::pack(&transfers));
+                    .transfer_list(crate::parts::pack(&transfers));
                 clerk::forward(this, Forwarding { parts: Parts::of(call), open });
             }
         }

@@ -248,7 +248,7 @@ impl Bank {
         }
         self.lots.keep(&lot);
         let hub = granted::<Switch>(lot.terms.hub, hub::GRANT).with_expiry(PATIENCE);
-        let parts = (!open.is_empty()).then(|| Parts::of(hub.transfer_all(pack(&transfers))));
+        let parts = (!open.is_empty()).then(|| Parts::of(hub.transfer_list(pack(&transfers))));
         Step { flight: parts.map(|parts| Flight { parts, open, since: Moment::now() }), ..step }
     }
 
@@ -392,7 +392,7 @@ async fn resolve(bank: Ref<Bank>, hub: &str, orders: &[Order]) -> Vec<Option<u64
         bank.read(|_| {
             let lists =
                 Vec::from_iter(lists.iter().map(|(ledger, (_, list))| (ledger.to_string(), pack(list))));
-            Parts::of(granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).resolve_all(lists))
+            Parts::of(granted::<Switch>(hub, hub::GRANT).with_expiry(PATIENCE).find_all(lists))
         })
     });
     while let Some(mut rest) = parts {

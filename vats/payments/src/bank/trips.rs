@@ -350,7 +350,7 @@ impl<'a, 'b> Round<'a, 'b> {
         }
         if !lists.is_empty() {
             let lists = Vec::from_iter(lists.iter().map(|(bank, list)| (bank.to_string(), pack(list))));
-            self.note_message(Parts::of(self.hub().with_expiry(PATIENCE).resolve_all(lists)), false);
+            self.note_message(Parts::of(self.hub().with_expiry(PATIENCE).find_all(lists)), false);
         }
         self.finish()
     }
@@ -480,7 +480,7 @@ impl<'a, 'b> Round<'a, 'b> {
                 mode: if slip.may_wait { Mode::Offer } else { Mode::Pay },
             }
         }));
-        self.note_message(Parts::of(self.hub().with_expiry(PATIENCE).transfer_all(pack(&transfers))), true);
+        self.note_message(Parts::of(self.hub().with_expiry(PATIENCE).transfer_list(pack(&transfers))), true);
     }
 
     fn finish(mut self) -> Next {

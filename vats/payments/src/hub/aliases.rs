@@ -1,12 +1,16 @@
 //! Passing banks' lists of aliases to the banks that have them. All that come in one commit group, or in one [gap](crate::spacing),
 //! are a *round*, which sends each of those banks one message. So the busier the hub is, the less each alias costs it.
 
-use vatkeep_sdk::{declare_items, prelude::*};
+use vatkeep_sdk::{declare_items, prelude::*, serde::de::IgnoredAny};
 
-use super::{Hub, check_member, counter, not_admitted};
+use super::{
+    Hub, check_seat,
+    members::{self, seated},
+};
 use crate::{
     PATIENCE,
     bank::CounterCalls,
+    companion::has_trapped,
     for_now, heard, is_lasting,
     messages::Resolved,
     ms_since,
@@ -19,6 +23,8 @@ const GATHERING: Duration = Duration::from_millis(20);
 const MOST_BYTES: usize = 16 << 10;
 const MOST_CALLERS: usize = 32;
 const MOST_CALLERS_BYTES: usize = 64 << 10;
+/// Of a bank's answer to one list. Any longer is not passed on, since others' lists share its crank.
+const MOST_FOUND_BYTES: usize = 6 << 10;
 
 #[record(compact)]
 #[derive(Clone)]
@@ -45,21 +51,23 @@ pub struct AliasRound {
     callers: Vec<Caller>,
 }
 
-pub(super) fn resolve_all(
+pub(super) async fn find_all(
     hub: Ref<Hub>,
     address: &str,
-    lists: &[(String, Bytes)],
+    named: &[(String, Bytes)],
 ) -> Result<Promise<Part<Resolved>>> {
-    let (open, lists) = (lists.len(), pack(lists));
+    let (open, lists) = (named.len(), pack(named));
     ensure!(
         (1..=MOST_LISTED).contains(&open) && lists.len() <= MOST_CALLERS_BYTES,
         "that is no list of aliases"
     );
+    let name = &members::seat_of(hub, address).await?;
+    members::seat_all(hub, named).await;
     declare_items(open);
     hub.update(|it| {
-        let name = it.names.get(address).ok_or_else(|| not_admitted(address))?;
         let (answer, outlet) = Outlet::open(open);
-        let caller = Caller { address: address.to_owned(), name, lists: lists.clone(), outlet };
+        let caller =
+            Caller { address: address.to_owned(), name: name.to_owned(), lists: lists.clone(), outlet };
         let join = |AliasRound { callers, .. }: &mut AliasRound| {
             let bytes: usize = callers.iter().map(|it| it.lists.len()).sum();
             let has_room = callers.len() < MOST_CALLERS && bytes + lists.len() <= MOST_BYTES;
@@ -92,7 +100,7 @@ impl AliasRound {
         since: Moment,
         is_new: bool,
     ) {
-        let answers = Vec::from_iter(asked.iter().map(|it| it.answer));
+        let answers = Vec::from_iter(asked.iter().map(|it| it.answer.cast::<IgnoredAny>()));
         let is_overdue = asked.is_empty() || timeout_at(since + PATIENCE, first(&answers)).await.is_err();
         let gap = this.read(|it| it.hub).update(|hub| {
             if is_new && answers.iter().any(|it| it.settled().is_some_and(|it| it.is_ok())) {
@@ -125,7 +133,7 @@ impl AliasRound {
         all.sort_by(|one, other| one.0.cmp(&other.0));
         let ask = |lists: &[(String, [u8; 2], Bytes)]| {
             let (bank, aliases) = (lists[0].0.clone(), Vec::from_iter(lists.iter().map(|it| it.2.clone())));
-            let answer = counter(self.hub, &bank).map(|it| it.with_expiry(PATIENCE).resolve_all(aliases));
+            let answer = seated(self.hub, &bank).map(|it| it.with_expiry(PATIENCE).find_all(aliases));
             let lists = Vec::from_iter(lists.iter().flat_map(|it| it.1)).into();
             Asked { bank, answer: answer.unwrap_or_else(Promise::rejected), lists }
         };
@@ -145,7 +153,8 @@ fn pass_on(
     asked.retain(|Asked { bank, answer, lists }| {
         let mut accounts = match answer.settled() {
             None if !is_overdue => return true,
-            Some(Err(error)) if matches!(error.code(), Some(Code::NoSuchMethod | Code::OutOfFuel)) => {
+            // One caller's list may have done that to all.
+            Some(Err(error)) if has_trapped(&error) || error.code() == Some(Code::NoSuchMethod) => {
                 Ok(Vec::new())
             }
             answer => heard(bank, answer)
@@ -156,7 +165,8 @@ fn pass_on(
         for list in lists.chunks(2) {
             let end = match &mut accounts {
                 Ok(accounts) => {
-                    accounts.next().map_or(Resolved::Alone, |it| Resolved::Accounts(it, waited_ms))
+                    let found = accounts.next().filter(|it| it.len() <= MOST_FOUND_BYTES);
+                    found.map_or(Resolved::Alone, |it| Resolved::Accounts(it, waited_ms))
                 }
                 Err(error) => Resolved::Failed(error.clone()),
             };
@@ -165,7 +175,7 @@ fn pass_on(
         false
     });
     for (caller, mut ends) in callers.iter_mut().zip(parts).filter(|it| !it.1.is_empty()) {
-        if let Err(error) = check_member(hub, &caller.address, &caller.name) {
+        if let Err(error) = check_seat(hub, &caller.address, &caller.name) {
             ends.iter_mut().for_each(|it| it.1 = Resolved::Failed(for_now("unavailable", error.message())));
         }
         caller.outlet.give(ends);

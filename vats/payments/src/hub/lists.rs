@@ -9,7 +9,7 @@ use std::mem::replace;
 use vatkeep_sdk::{declare_items, prelude::*};
 
 use super::{
-    Hub, check_member,
+    Hub, check_seat, members,
     transfers::{self, GRACE_MS, Terms, may_have_another_form},
 };
 use crate::{
@@ -53,15 +53,24 @@ impl TransferList {
 /// A bank's list.
 #[record(compact)]
 #[derive(Clone)]
-struct Caller {
+pub(super) struct Caller<List = Ref<TransferList>> {
     bank: String,
-    transfers: Ref<TransferList>,
+    transfers: List,
     /// The places of its tellers in the round: its own, and then each payee's, or [`NONE`].
     tellers: Bytes,
     outlet: Outlet<End>,
 }
 
-#[object(name = "TransferRound", compact)]
+impl<List> Caller<List> {
+    /// For a list that will not leave.
+    pub(super) fn put_off(&mut self, why: &str) {
+        let ends =
+            (0..self.tellers.len() - 1).map(|place| (place as u8, End::Failed(for_now("unavailable", why))));
+        self.outlet.give(ends.collect());
+    }
+}
+
+#[object(name = "ListRound", compact)]
 pub struct TransferRound {
     hub: Ref<Hub>,
     callers: Vec<Caller>,
@@ -74,8 +83,8 @@ pub struct TransferRound {
 
 #[record(compact)]
 #[derive(Clone)]
-struct Paying {
-    callers: Vec<Caller>,
+pub(super) struct Paying<List = Ref<TransferList>> {
+    callers: Vec<Caller<List>>,
     /// For each place in the escrow's list, its caller and its place in that one's. The first is [`NONE`] once it is answered.
     places: Bytes,
     parts: Parts,
@@ -129,13 +138,19 @@ pub(super) async fn transfer_all(hub: Ref<Hub>, bank: &str, packed: &Bytes) -> R
     // It shares its message with other banks' lists.
     ensure!(packed.len() <= transfers.len() * MOST_BYTES_EACH, "that list's texts are too long");
     declare_items(transfers.len());
-    let ((escrow, own), history) = (transfers::escrow_and_name(hub, bank)?, incarnation());
+    let (history, (escrow, seat)) =
+        (incarnation(), hub.read(|hub| (hub.place.party, hub.seats.name_of(bank))));
+    let was_seated = seat.is_some();
+    let own = match seat {
+        Some(name) => name,
+        None => members::name_of(hub, bank).await?,
+    };
     let mut names = Vec::from_iter(transfers.iter().map(|it| &*it.payee.ledger).chain([&*own]));
     names.sort_unstable();
     names.dedup();
     let (known, has_waited) = transfers::home_tellers(hub, escrow, &names).await;
     let teller_of = |name: &str| known[names.binary_search(&name).expect("it is among them")];
-    let payer = teller_of(&own).filter(|_| check_member(hub, bank, &own).is_ok());
+    let payer = teller_of(&own).filter(|_| check_seat(hub, bank, &own).is_ok());
     let tellers =
         Vec::from_iter([payer].into_iter().chain(transfers.iter().map(|it| teller_of(&it.payee.ledger))));
     let (answer, outlet) = Outlet::open(transfers.len());
@@ -152,7 +167,7 @@ pub(super) async fn transfer_all(hub: Ref<Hub>, bank: &str, packed: &Bytes) -> R
         round.wake_at_group_end();
     }
     // A later call may have looked for it meanwhile, and be about to ask the escrow.
-    if has_waited {
+    if has_waited || !was_seated {
         flush(hub);
     }
     Ok(answer)
@@ -185,6 +200,20 @@ impl TransferRound {
         if let Some(paying) = this.read(|it| paying.clone().pass_on(it.hub, is_overdue)) {
             tail!(Self::await_escrow(this, paying));
         }
+    }
+
+    /// Waits for the answers to an [earlier round](super::earlier_rounds).
+    pub(super) fn take_over(hub: Ref<Hub>, Paying { callers, places, parts, left, until }: Paying<Bytes>) {
+        let apart = |Caller { bank, transfers: packed, tellers, outlet }| Caller {
+            bank,
+            transfers: Ref::new(TransferList { packed }),
+            tellers,
+            outlet,
+        };
+        let paying =
+            Some(Paying { callers: callers.into_iter().map(apart).collect(), places, parts, left, until });
+        Ref::new(Self { hub, callers: Vec::new(), tellers: Vec::new(), paying, history: incarnation() })
+            .wake_at_group_end();
     }
 
     /// Of the transfers that have yet to leave.
@@ -222,13 +251,7 @@ impl TransferRound {
             hub.place.party
         });
         if self.history != incarnation() {
-            let error = for_now("unavailable", "the hub was restored");
-            for Caller { tellers, outlet, .. } in &mut callers {
-                outlet.give(
-                    (0..tellers.len() - 1).map(|place| (place as u8, End::Failed(error.clone()))).collect(),
-                );
-            }
-            return;
+            return callers.iter_mut().for_each(|it| it.put_off("the hub was restored"));
         }
         let (left, mut soonest_ms, mut list, mut places) =
             ((now(), Moment::now()), u64::MAX, Vec::new(), Vec::new());
@@ -310,7 +333,12 @@ impl Paying {
         let (now, mut until) = (Moment::now(), None);
         for place in places.iter_mut().filter(|it| it[0] != NONE && (is_overdue || end.is_some())) {
             let end = match &end {
-                Some(Break::Call(error)) if error.code() == Some(Code::NoSuchMethod) => End::Alone,
+                // One bank's item may have done that to all, and alone each has its own answer.
+                Some(Break::Call(error))
+                    if error.effect() == Some(Effect::DidNotRun) && !error.is_backpressure() =>
+                {
+                    End::Alone
+                }
                 Some(Break::Call(error) | Break::Later(error)) => End::Failed(no_answer(THE_ESCROW, error)),
                 None => match straggler(*place, None) {
                     (straggler, due) if due <= now => later(straggler),
@@ -349,7 +377,8 @@ impl Straggler {
                 _ => Err(End::alone()),
             };
         }
-        let (escrow, own) = transfers::escrow_and_name(hub, &self.bank)?;
+        let unknown = |_| under_way(&self.transfer.id);
+        let (escrow, own) = transfers::escrow_and_name(hub, &self.bank).await.map_err(unknown)?;
         transfers::check_has_ended(escrow, &own, &self.transfer).await?;
         // No refusal of the repeat says that the first did nothing.
         let answer = transfers::make(hub, &self.bank, &self.transfer).await;

@@ -3,39 +3,47 @@
 //! Banks call it by its grant, so nothing has to be passed again after a restore. A bank can debit only its own ledger.
 
 mod aliases;
+mod earlier_rounds;
 mod lists;
+mod members;
 mod moves;
 mod requests;
 mod scheme;
+mod tracing;
 mod transfers;
 mod windows;
 
 use aliases::AliasRound;
+use earlier_rounds::EarlierRound;
 use lists::{Relay, TransferList, TransferRound};
+pub use members::Admission;
+use members::{Member, Seats, check_seat, counter};
 pub(crate) use moves::CONNECTING;
 pub(crate) use scheme::MOST_HUBS;
 use scheme::Peer;
-use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, granted, prelude::*};
+use vatkeep_sdk::{Cancelled, Reply, TakeOver, caller, prelude::*, serde::de::IgnoredAny};
 use windows::{Closed, Decided, Windows};
 pub use windows::{Netted, Position, Window};
 
 use crate::{
     PATIENCE, Page, answer,
-    bank::{self, Counter, CounterCalls, IdState},
-    check_address, check_text,
-    companion::{self, Companion, Deed, Place, Reading, Sketch, admit, be_informed, catch_up},
+    bank::{CounterCalls, IdState},
+    check_address,
+    companion::{self, Companion, Deed, Place, Reading, Rows, Sketch, admit, be_informed, catch_up},
     messages::{Checked, Demand, End, Relayed, RequestState, Resolved, Side, Status, Transfer, Unended},
     ms_since,
-    parts::Part,
+    parts::{Part, pack},
     refusal,
     spacing::Spacing,
 };
 
-vat!(Hub, AliasRound, HubReader, Peer, Relay, Switch, TransferList, TransferRound, Windows);
+vat!(Hub, AliasRound, EarlierRound, HubReader, Peer, Relay, Switch, TransferList, TransferRound, Windows);
 
 pub(crate) const GRANT: &str = "hub";
-/// It is a part of a request's settlement ID.
-const MAX_NAME_BYTES: usize = 32;
+/// Each is more than any bank needs, and far less than a message may have.
+const MOST_TEXT_BYTES: usize = 512;
+const MOST_NAMES: usize = 2000;
+const MOST_LETTER_BYTES: usize = 3 << 19;
 /// How long a reader waits for a window that is being closed.
 const CLOSING: Duration = Duration::from_secs(2);
 
@@ -44,7 +52,7 @@ const CLOSING: Duration = Duration::from_secs(2);
 pub struct Hub {
     place: Place,
     windows: Ref<Windows>,
-    /// Each bank's address by its ledger's name, and the reverse.
+    /// Each admitted bank's address by its ledger's name, and the reverse. Only [`Self::seats`] give authority.
     banks: Map<String, String>,
     names: Map<String, String>,
     /// These follow splits, so no new payment is made with them.
@@ -67,6 +75,8 @@ pub struct Hub {
     #[serde(default, rename = "alias_round")]
     alias_round: Option<Ref<AliasRound>>,
     #[serde(default, rename = "transfer_round")]
+    earlier_round: Option<Ref<EarlierRound>>,
+    #[serde(default, rename = "open_round")]
     transfer_round: Option<Ref<TransferRound>>,
     #[serde(default, rename = "alias_spacing")]
     alias_spacing: Spacing,
@@ -75,6 +85,12 @@ pub struct Hub {
     /// After a trap, the next round waits until then.
     #[serde(default, rename = "pause")]
     pause: Option<Moment>,
+    #[section]
+    #[serde(default, rename = "seats")]
+    seats: Seats,
+    /// The names of the banks that are known to take their own name with a letter.
+    #[map(name = "upgraded_banks")]
+    upgraded_banks: Map<String, ()>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -92,6 +108,10 @@ pub(crate) enum Note {
     /// With its offset. Only the first counts.
     Entered(u64),
     AdmitMembers(bool),
+    /// A name, and the bank of the member that goes by it.
+    Expelled(String, Option<String>),
+    /// A member's bank has asked for its name. That counts only if nothing earlier in the log forbids it.
+    Enlisted(String, String),
 }
 
 impl Companion for Hub {
@@ -110,17 +130,15 @@ impl Companion for Hub {
 
     fn take_note(&mut self, _: Ref<Self>, note: Note) {
         match note {
-            Note::Member(name, address) => {
-                if let Some(former) = self.banks.remove(&name) {
-                    self.names.remove(&former);
-                    self.former.insert(&former, &name);
-                }
-                if let Some(address) = address {
-                    self.names.get(&address).inspect(|former| _ = self.banks.remove(former));
-                    self.banks.insert(&name, &address);
-                    self.names.insert(&address, &name);
-                }
+            Note::Member(name, bank) => self.set_member(&name, bank.as_ref()),
+            Note::Expelled(name, members_bank) => {
+                members_bank.filter(|_| !self.banks.contains(&name)).inspect(|bank| self.bar(bank));
+                self.set_member(&name, None);
             }
+            Note::Enlisted(name, bank) if self.is_open_to(&name, &bank) => {
+                self.set_member(&name, Some(&bank))
+            }
+            Note::Enlisted(..) => {}
             Note::Revoke(reader) => self.revoked.insert(&reader, &()),
             Note::Closed(closed) => self.windows.update(|windows| windows.recover(&closed, None)),
             Note::ClosedAfter(closed, last) => self.windows.update(|windows| windows.recover(&closed, last)),
@@ -135,8 +153,8 @@ impl Companion for Hub {
         outcome.pack()
     }
 
-    fn take_rows(&mut self, packed: &[u8]) {
-        self.windows.update(|windows| windows.count(packed));
+    fn take_rows(&mut self, rows: &mut Rows<'_>) {
+        rows.leave(self.windows.update(|windows| windows.count(rows.clone())));
     }
 
     fn has_shelved_rows(&self) -> bool {
@@ -173,10 +191,13 @@ impl Vat for Hub {
             offset: None,
             admits_members: false,
             alias_round: None,
+            earlier_round: None,
             transfer_round: None,
             alias_spacing: Spacing::default(),
             transfer_spacing: Spacing::default(),
             pause: None,
+            seats: Seats::default(),
+            upgraded_banks: Map::new(),
         });
         Ref::new(Switch { hub: this }).grant_as(GRANT);
         Ref::new(Peer { hub: this }).grant_as(scheme::GRANT);
@@ -187,6 +208,10 @@ impl Vat for Hub {
 
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
         this.read(|hub| hub.windows).update(Windows::note_upgrade);
+        this.update(|hub| {
+            hub.seats.check_from("");
+            hub.pause = None;
+        });
         Ref::new(Peer { hub: this }).grant_as(scheme::GRANT);
         Ref::revives(Ref::new(Switch { hub: this }));
         this.wake_at_group_end();
@@ -219,16 +244,19 @@ impl Hub {
         vatkeep_sdk::address()
     }
 
-    /// Lets the bank at this address pay from the ledger that the escrow has connected under this name.
+    /// Lets the bank at this address pay from the ledger that the escrow connects under this name, if that is on its kernel.
     pub async fn admit(this: Ref<Self>, ledger: String, bank: String) -> Result<()> {
-        check_member_name(&ledger)?;
-        check_address(&bank)?;
-        set_member(this, ledger, Some(bank)).await
+        members::admit(this, &ledger, &bank).await
     }
 
+    /// Keeps the name's bank out until it is admitted again, whether or not it has come yet.
     pub async fn expel(this: Ref<Self>, ledger: String) -> Result<()> {
-        check_text("a member's name", &ledger, MAX_NAME_BYTES)?;
-        set_member(this, ledger, None).await
+        members::expel(this, &ledger).await
+    }
+
+    /// For `vatkeep apply`: how each of these names and banks stands. It changes nothing.
+    pub async fn admissions(this: Ref<Self>, banks: Vec<(String, String)>) -> Result<Vec<Admission>> {
+        members::admissions(this, &banks).await
     }
 
     /// Says whether any member's vat `bank` that enlists is admitted, under that member's name. Those that have been stay.
@@ -273,7 +301,7 @@ impl Hub {
 
     /// `None` unless one of the scheme's escrows has committed the ID. The `payer` is needed if several have paid under it.
     pub async fn window_of(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<u64>> {
-        scheme::window_of(this, &id, payer.as_ref()).await
+        tracing::window_of(this, &id, payer.as_ref()).await
     }
 
     /// Forgets which payments were in the windows up to this one. Repeat it until it returns true.
@@ -293,11 +321,12 @@ impl Hub {
     /// Each round is a new call, so an upgrade's code takes over at the next.
     #[on_group_end]
     async fn work(this: Ref<Self>) {
-        let round = this.update(|hub| hub.place.begin_round());
+        // Another call may be the one that has trapped, so a pause ends no round.
         if let Some(at) = this.update(|hub| hub.pause.take()) {
             sleep_until(at).await;
             return this.wake_at_group_end();
         }
+        let round = this.update(|hub| hub.place.begin_round());
         if windows::list_pending(this, round).await {
             tail!(Self::work_on(this, round, Reading::Behind, false))
         }
@@ -310,17 +339,13 @@ impl Hub {
         if matches!(reading, Reading::Busy | Reading::Quiet) {
             reading = windows::go_on(this, round).await.unwrap_or(reading);
         }
-        let is_behind = is_refiling && this.read(|hub| !hub.windows.read(Windows::is_refiled));
+        let is_behind = members::check_some(this, round).await
+            || is_refiling && this.read(|hub| !hub.windows.read(Windows::is_refiled));
         companion::rest(this, round, if is_behind { Reading::Behind } else { reading }).await;
         if companion::is_latest(this, round) {
             this.wake_at_group_end();
         }
     }
-}
-
-/// No transfer of the bank that had the name begins after this has returned.
-async fn set_member(hub: Ref<Hub>, ledger: String, bank: Option<String>) -> Result<()> {
-    companion::note(hub, &Note::Member(ledger, bank)).await.map(|()| lists::flush(hub))
 }
 
 async fn current(hub: Ref<Hub>) -> Result<Ref<Windows>> {
@@ -366,21 +391,18 @@ pub struct Switch {
     hub: Ref<Hub>,
 }
 
-fn check_member_name(name: &str) -> Result<()> {
-    check_text("a member's name", name, MAX_NAME_BYTES)?;
-    ensure!(!name.contains(['@', '~']), "a member's name cannot have @ or ~");
+/// What a member sends is passed on, and the escrow or another bank may use it as a key.
+fn check_brief<'a>(texts: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    ensure!(
+        texts.into_iter().all(|it| it.len() <= MOST_TEXT_BYTES),
+        "a text has over {MOST_TEXT_BYTES} bytes"
+    );
     Ok(())
 }
 
-fn not_admitted(address: &str) -> Error {
-    refusal("not_allowed", format!("the hub has not admitted {address}"))
-}
-
-fn check_member(hub: Ref<Hub>, address: &str, name: &str) -> Result<()> {
-    hub.read(|hub| hub.names.get(address))
-        .filter(|it| it == name)
-        .map(drop)
-        .ok_or_else(|| not_admitted(address))
+fn check_few(names: usize) -> Result<()> {
+    ensure!(names <= MOST_NAMES, "name at most {MOST_NAMES} ledgers in one call");
+    Ok(())
 }
 
 /// The hub, and the address of the bank that calls.
@@ -395,17 +417,11 @@ async fn for_member<T>(
     serve: impl AsyncFnOnce(Ref<Hub>, &str) -> Result<T>,
 ) -> Result<T> {
     let (hub, address) = called(switch).await?;
-    let name = hub.read(|hub| hub.names.get(&address)).ok_or_else(|| not_admitted(&address))?;
+    let name = members::seat_of(hub, &address).await?;
     let answer = serve(hub, &name).await;
-    check_member(hub, &address, &name)
+    check_seat(hub, &address, &name)
         .map_err(|error| crate::for_now("unavailable", error.message()))
         .and(answer)
-}
-
-fn counter(hub: Ref<Hub>, name: &str) -> Result<Ref<Counter>> {
-    let address = hub.read(|hub| (name.len() <= MAX_NAME_BYTES).then(|| hub.banks.get(name)).flatten());
-    let address = address.ok_or_else(|| refusal("no_bank", format!("the hub has no member `{name}`")))?;
-    Ok(granted(&address, bank::GRANT))
 }
 
 #[methods]
@@ -453,23 +469,26 @@ impl Switch {
     }
 
     pub async fn transfer(this: Ref<Self>, transfer: Transfer) -> Result<Status> {
+        check_brief([&transfer.id, &transfer.payee.ledger].into_iter().chain(&transfer.reference))?;
         let (hub, bank) = called(this).await?;
         transfers::make(hub, &bank, &transfer).await
     }
 
     /// The list is packed. They come to the escrow in its order.
-    pub async fn transfer_all(this: Ref<Self>, transfers: Bytes) -> Result<Promise<Part<End>>> {
+    pub async fn transfer_list(this: Ref<Self>, transfers: Bytes) -> Result<Promise<Part<End>>> {
         let (hub, bank) = called(this).await?;
         lists::transfer_all(hub, &bank, &transfers).await
     }
 
+    /// The same, for a bank that has yet to be upgraded.
+    pub async fn transfer_all(this: Ref<Self>, transfers: Vec<Transfer>) -> Result<Promise<Part<End>>> {
+        Self::transfer_list(this, pack(&transfers)).await
+    }
+
     /// Passes each packed list of aliases to the bank that it names.
-    pub async fn resolve_all(
-        this: Ref<Self>,
-        lists: Vec<(String, Bytes)>,
-    ) -> Result<Promise<Part<Resolved>>> {
+    pub async fn find_all(this: Ref<Self>, lists: Vec<(String, Bytes)>) -> Result<Promise<Part<Resolved>>> {
         let (hub, bank) = called(this).await?;
-        aliases::resolve_all(hub, &bank, &lists)
+        aliases::find_all(hub, &bank, &lists).await
     }
 
     /// Fails as a transfer to that ledger would, before it came to the escrow.
@@ -485,14 +504,16 @@ impl Switch {
 
     /// Answers as a transfer would, but begins none.
     pub async fn probe(this: Ref<Self>, account: u64, id: String) -> Result<Status> {
+        check_brief([&id])?;
         let (hub, bank) = called(this).await?;
         transfers::probe(hub, &bank, account, &id).await
     }
 
     /// What has become of an ID, if its account was split off from the calling bank's ledger.
     pub async fn split_off_id_state(this: Ref<Self>, account: u64, id: String) -> Result<Option<IdState>> {
+        check_brief([&id])?;
         let (hub, bank) = called(this).await?;
-        let (escrow, own) = transfers::escrow_and_name(hub, &bank)?;
+        let (escrow, own) = transfers::escrow_and_name(hub, &bank).await?;
         transfers::split_off_id_state(escrow, &own, account, &id).await
     }
 
@@ -502,20 +523,24 @@ impl Switch {
         side: Side,
         others: Vec<(String, Option<String>)>,
     ) -> Result<[Vec<String>; 2]> {
+        check_few(others.len())?;
+        check_brief(others.iter().flat_map(|it| [&it.0].into_iter().chain(&it.1)).chain([&side.ledger]))?;
         let (hub, bank) = called(this).await?;
-        let (escrow, _) = transfers::escrow_and_name(hub, &bank)?;
+        let (escrow, _) = transfers::escrow_and_name(hub, &bank).await?;
         answer("the escrow", PATIENCE, escrow.call("names_of", (side, others))).await
     }
 
     /// Each name's address, and then those of the ledgers that keep its accounts.
     pub async fn homes_of(this: Ref<Self>, names: Vec<String>) -> Result<Vec<Vec<String>>> {
+        check_few(names.len()).and(check_brief(&names))?;
         let (hub, bank) = called(this).await?;
-        let (escrow, _) = transfers::escrow_and_name(hub, &bank)?;
+        let (escrow, _) = transfers::escrow_and_name(hub, &bank).await?;
         answer("the escrow", PATIENCE, escrow.call("homes_of", (names,))).await
     }
 
     /// This hub's name for the ledger at an address.
     pub async fn name_at(this: Ref<Self>, address: String, preferred: String) -> Result<String> {
+        check_brief([&address, &preferred])?;
         let name = for_member(this, async |hub, _| {
             let escrow = hub.read(|hub| hub.place.party);
             answer("the escrow", PATIENCE, escrow.call::<Option<String>>("name_at", (&address, preferred)))
@@ -531,51 +556,73 @@ impl Switch {
         alias: String,
         name: Option<String>,
     ) -> Result<(u64, Relayed)> {
+        check_brief([&alias].into_iter().chain(&name))?;
         for_member(this, async |hub, _| {
             let began = Moment::now();
-            let asked = counter(hub, &bank)?.with_expiry(PATIENCE).find(alias, name);
+            let asked = counter(hub, &bank).await?.with_expiry(PATIENCE).find(alias, name);
             let (account, Checked { result, name }) = answer(&bank, PATIENCE, asked).await?;
+            check_brief(&name)?;
             Ok((account, Relayed { result, name, waited_ms: Some(ms_since(began)) }))
         })
         .await
     }
 
     pub async fn present(this: Ref<Self>, bank: String, demand: Demand) -> Result<RequestState> {
-        let demand = Demand { sender: caller(), ..demand };
+        check_brief([&demand.id, &demand.alias].into_iter().chain(&demand.name).chain(&demand.reference))?;
+        let demand = Demand { sender: caller(), split: Vec::new(), ..demand };
         for_member(this, async |hub, own| requests::present(hub, own, &bank, demand).await).await
     }
 
-    /// Passes on what one bank says to another of payments with details. It keeps no copy, and does not wait.
+    /// Passes on what one bank says to another of payments with details. It keeps no copy, and waits only for a bank's first.
     pub async fn relay(this: Ref<Self>, bank: String, letter: Bytes) -> Result<Promise<Bytes>> {
+        ensure!(letter.len() <= MOST_LETTER_BYTES, "that letter is too long");
         let (hub, address) = called(this).await?;
-        let own = hub.read(|hub| hub.names.get(&address)).ok_or_else(|| not_admitted(&address))?;
-        Ok(counter(hub, &bank)?.with_expiry(PATIENCE).deliver(own, letter, Some(bank)))
+        let own = members::seat_of(hub, &address).await?;
+        let counter = counter(hub, &bank).await?;
+        check_seat(hub, &address, &own)?;
+        let counter = counter.with_expiry(PATIENCE);
+        let reply = counter.deliver(&own, &letter, Some(bank.clone()));
+        if !hub.read(|hub| hub.upgraded_banks.contains(&bank)) {
+            match timeout(PATIENCE, reply.cast::<IgnoredAny>()).await {
+                Ok(Err(error)) if error.code() == Some(Code::BadArguments) => {
+                    return Ok(counter.call("deliver", (own, letter)));
+                }
+                Ok(Ok(_)) => hub.update(|hub| hub.upgraded_banks.insert(&bank, &())),
+                _ => {}
+            }
+        }
+        Ok(reply)
     }
 
     /// Tells a payee's bank that one of its requests has ended.
     pub async fn prompt(this: Ref<Self>, bank: String, id: String) -> Result<()> {
+        check_brief([&id])?;
         for_member(this, async |hub, _| {
-            answer(&bank, PATIENCE, counter(hub, &bank)?.with_expiry(PATIENCE).prompt(id)).await
+            answer(&bank, PATIENCE, counter(hub, &bank).await?.with_expiry(PATIENCE).prompt(id)).await
         })
         .await
     }
 
-    /// Has the escrow connect the calling bank's ledger, and with `anew` even if it has before.
-    pub async fn enlist(this: Ref<Self>, ledger: String, anew: bool) -> Result<()> {
+    /// Has the escrow connect the calling bank's ledger, and with `anew` even if it has before. With a `name`, only as that.
+    pub async fn enlist(this: Ref<Self>, ledger: String, anew: bool, name: Option<String>) -> Result<()> {
         let (hub, bank) = called(this).await?;
-        moves::enlist(hub, &bank, &ledger, anew).await
+        moves::enlist(hub, &bank, &ledger, anew, name.as_deref()).await
     }
 
     /// The calling bank is about to send through this hub.
     pub async fn arrive(this: Ref<Self>, hubs: Vec<String>, from: Option<String>) -> Result<()> {
         let (hub, bank) = called(this).await?;
-        from.iter().try_for_each(|it| check_address(it))?;
+        ensure!(hubs.len() <= MOST_HUBS, "a scheme has at most {MOST_HUBS} hubs");
+        hubs.iter().chain(&from).try_for_each(|it| check_address(it))?;
         moves::receive(hub, &bank, &hubs, from.as_deref()).await
     }
 
-    /// It shows only the caller's position.
+    /// It shows only the positions of the caller's ledger.
     pub async fn window(this: Ref<Self>, number: Option<u64>) -> Result<Window> {
-        for_member(this, async |hub, own| scheme::window(hub, number, Some(own)).await).await
+        for_member(this, async |hub, own| {
+            scheme::window(hub, number, Some(&Member::of(hub, own).await?)).await
+        })
+        .await
     }
 
     pub async fn window_payments(
@@ -584,6 +631,9 @@ impl Switch {
         after: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Page<Netted, u64>> {
-        for_member(this, async |hub, own| scheme::payments(hub, number, own, after, limit).await).await
+        for_member(this, async |hub, own| {
+            scheme::payments(hub, number, &Member::of(hub, own).await?, after, limit).await
+        })
+        .await
     }
 }

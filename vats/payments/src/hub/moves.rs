@@ -5,28 +5,79 @@
 
 use vatkeep_sdk::{member, prelude::*};
 
-use super::{Hub, Note, check_member, check_member_name, not_admitted, transfers};
-use crate::{answer, companion, for_now};
+use super::{
+    Hub, Note,
+    members::{self, Admission, check_seat, not_admitted},
+    scheme::{PeerCalls, peer},
+    transfers,
+};
+use crate::{answer, check_address, companion, for_now, heard, is_lasting, refusal};
 
 /// As long as an escrow gives a ledger that it connects.
 pub(crate) const CONNECTING: Duration = Duration::from_secs(60);
+/// How long the scheme's other hubs have to object to a newcomer.
+const OBJECTING: Duration = Duration::from_secs(5);
 
 /// A member's vat `bank` goes by that member's name, unless the hub has given the name to another or has expelled it.
 fn name_for(hub: &Hub, bank: &str) -> Option<String> {
     let name = member(bank.strip_suffix("/bank")?)?.name;
-    let is_free = !hub.banks.contains(&name) && !hub.former.contains(bank);
-    (hub.admits_members && is_free && check_member_name(&name).is_ok()).then_some(name)
+    (members::check_name(&name).is_ok() && hub.is_open_to(&name, bank)).then_some(name)
 }
 
-/// Admits the bank if the hub takes any member's, and connects its ledger.
-pub(super) async fn enlist(hub: Ref<Hub>, bank: &str, ledger: &str, anew: bool) -> Result<()> {
-    ensure!(ledger.split('/').next() == bank.split('/').next(), "a bank's ledger is on its own kernel");
-    if let Some(name) = hub.read(|hub| name_for(hub, bank).filter(|_| !hub.names.contains(bank))) {
-        companion::note(hub, &Note::Member(name, Some(bank.to_owned()))).await?;
+/// Connects the bank's ledger, and only then admits the bank, if the hub takes any member's.
+pub(super) async fn enlist(
+    hub: Ref<Hub>,
+    bank: &String,
+    ledger: &str,
+    anew: bool,
+    wanted: Option<&str>,
+) -> Result<()> {
+    check_address(ledger)?;
+    ensure!(members::is_beside(ledger, bank), "a bank's ledger is on its own kernel");
+    wanted.map(members::check_name).transpose()?;
+    let (escrow, admitted, open) =
+        hub.read(|hub| (hub.place.party, hub.names.get(bank), name_for(hub, bank)));
+    let is_admitted = admitted.is_some();
+    let name = admitted.or(open).ok_or_else(|| not_admitted(bank))?;
+    if let Some(wanted) = wanted.filter(|it| *it != name) {
+        return Err(refusal(
+            "not_allowed",
+            format!("the hub knows {bank} as `{name}`, and not as `{wanted}`"),
+        ));
     }
-    let (escrow, name) = hub.read(|hub| (hub.place.party, hub.names.get(bank)));
-    let name = name.ok_or_else(|| not_admitted(bank))?;
-    answer("the escrow", CONNECTING, escrow.call("enlist", (name, ledger, anew))).await
+    if hub.read(|hub| hub.seats.name_of(bank).is_none()) {
+        ask_other_hubs(hub, &name, bank, is_admitted).await?;
+        if !hub.read(|hub| hub.names.get(bank).as_ref() == Some(&name) || hub.is_open_to(&name, bank)) {
+            return Err(not_admitted(bank));
+        }
+    }
+    answer::<()>("the escrow", CONNECTING, escrow.call("enlist", (&name, ledger, anew))).await?;
+    if !is_admitted {
+        companion::note(hub, &Note::Enlisted(name, bank.clone())).await?;
+    }
+    members::seat_of(hub, bank).await.map(drop)
+}
+
+/// A name is for good, so none is connected that another hub has otherwise. A bank that the operator has admitted need not
+/// wait for a hub that is away, but one that only asks does, since that hub may have expelled it.
+async fn ask_other_hubs(hub: Ref<Hub>, name: &str, bank: &str, is_admitted: bool) -> Result<()> {
+    let hubs = hub.read(Hub::peers);
+    let asked = Vec::from_iter(hubs.iter().map(|it| peer(it).with_expiry(OBJECTING).admission(name, bank)));
+    _ = timeout(OBJECTING, join_all(&asked)).await;
+    for (other, answer) in hubs.iter().zip(asked.iter().map(|it| it.settled())) {
+        let is_away =
+            answer.as_ref().is_none_or(|it| it.as_ref().is_err_and(|it| it.code() != Some(Code::Threw)));
+        let why = match heard(&format!("the hub {other}"), answer) {
+            Err(_) if is_away && is_admitted => continue,
+            Err(error) => return Err(error),
+            Ok(Admission::Refused(why)) => why,
+            Ok(Admission::Expelled) if !is_admitted => format!("`{name}` has been expelled"),
+            Ok(Admission::Taken(holder)) if !is_admitted => format!("`{name}` has been given to {holder}"),
+            Ok(_) => continue,
+        };
+        return Err(refusal("not_allowed", format!("at the hub {other}, {why}")));
+    }
+    Ok(())
 }
 
 /// Fails unless the hub can pay for the bank, which would otherwise have its queues refused here, and can add up its windows.
@@ -35,11 +86,12 @@ pub(super) async fn receive(hub: Ref<Hub>, bank: &str, hubs: &[String], from: Op
     if let Some(other) = hubs.iter().find(|it| !linked.contains(it)) {
         return Err(for_now("unavailable", format_args!("the hub has yet to be given {other} in `link`")));
     }
-    let not_yet = |error: Error| for_now("unavailable", error.message());
-    let name = hub.read(|hub| hub.names.get(bank)).ok_or_else(|| not_yet(not_admitted(bank)))?;
+    let not_yet =
+        |error: Error| if is_lasting(&error) { for_now("unavailable", error.message()) } else { error };
+    let name = members::seat_of(hub, bank).await.map_err(not_yet)?;
     transfers::vet(hub, &name).await.map_err(not_yet)?;
     arrive(hub, &name, from).await?;
-    check_member(hub, bank, &name).map_err(not_yet)
+    check_seat(hub, bank, &name).map_err(not_yet)
 }
 
 /// The scheme's side of a move, before the bank sends anything here. That it comes `from` a hub is only its own word.

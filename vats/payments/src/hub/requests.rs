@@ -23,12 +23,13 @@ async fn split_of(hub: Ref<Hub>, member: &str) -> Result<Vec<Keeper>> {
 }
 
 pub(super) async fn present(hub: Ref<Hub>, from: &str, to: &str, demand: Demand) -> Result<RequestState> {
-    counter(hub, to)?;
+    counter(hub, to).await?;
     let demand = Demand { split: split_of(hub, to).await?, ..demand };
-    let state = answer(to, PATIENCE, counter(hub, to)?.with_expiry(PATIENCE).present(from, &demand)).await;
+    let state =
+        answer(to, PATIENCE, counter(hub, to).await?.with_expiry(PATIENCE).present(from, &demand)).await;
     let passed = state.as_ref().err().and_then(Error::data::<PassedOn>);
     let Some(account) = passed.map(|it| it.split_off_account) else { return state };
     let Some((keeper, _)) = demand.keeper_of(account) else { return state };
-    let asked = counter(hub, keeper)?.with_expiry(PATIENCE).present_to(from, account, &demand);
+    let asked = counter(hub, keeper).await?.with_expiry(PATIENCE).present_to(from, account, &demand);
     answer(keeper, PATIENCE, asked).await
 }

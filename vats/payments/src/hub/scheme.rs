@@ -14,14 +14,16 @@ use vatkeep_sdk::{Data, address, caller, granted, prelude::*};
 
 use super::{
     Hub, Netted, Note, Position, Window, current,
+    members::{self, Admission, Home, Member},
+    tracing::{self, Search},
     windows::{self, CARRIED, Windows},
 };
 use crate::{
     PATIENCE, Page, answer, check_address,
     companion::{self, be_informed},
     for_now, heard,
-    messages::{Outcome, Side},
-    refusal, under_way,
+    messages::Side,
+    refusal,
 };
 
 pub(super) const GRANT: &str = "peer";
@@ -34,13 +36,16 @@ const CARRIED_BIT: u64 = 1 << (ROW_BITS - 1);
 #[record]
 #[derive(Clone)]
 pub struct Standing {
-    address: String,
+    pub(super) address: String,
     /// Those of its scheme, in order.
     hubs: Vec<String>,
     /// `None` until it has entered.
-    offset: Option<u64>,
+    pub(super) offset: Option<u64>,
     /// How many windows of its own it has closed.
     closed: u64,
+    /// Whether it tells ledgers apart by their addresses. One that has yet to be upgraded goes by names.
+    #[serde(default)]
+    knows_homes: bool,
 }
 
 impl Standing {
@@ -74,7 +79,7 @@ impl Hub {
 
     fn standing(&self) -> Standing {
         let closed = self.windows.read(Windows::last_closed);
-        Standing { address: address(), hubs: self.all_hubs(), offset: self.offset, closed }
+        Standing { address: address(), hubs: self.all_hubs(), offset: self.offset, closed, knows_homes: true }
     }
 }
 
@@ -83,7 +88,15 @@ pub(super) fn peer(address: &str) -> Ref<Peer> {
 }
 
 /// Asks them all at once. Each must answer.
-async fn ask<'a, T: Data>(questions: impl Iterator<Item = (&'a String, Promise<T>)>) -> Result<Vec<T>> {
+pub(super) async fn ask<'a, T: Data>(
+    questions: impl Iterator<Item = (&'a String, Promise<T>)>,
+) -> Result<Vec<T>> {
+    ask_each(questions).await.into_iter().collect()
+}
+
+pub(super) async fn ask_each<'a, T: Data>(
+    questions: impl Iterator<Item = (&'a String, Promise<T>)>,
+) -> Vec<Result<T>> {
     let (hubs, questions): (Vec<_>, Vec<_>) = questions.unzip();
     _ = timeout(PATIENCE, join_all(&questions)).await;
     hubs.iter().zip(questions).map(|(hub, it)| heard(&format!("the hub {hub}"), it.settled())).collect()
@@ -102,6 +115,7 @@ pub(super) async fn link(hub: Ref<Hub>, given: &[String]) -> Result<()> {
     given.iter().try_for_each(|it| check_address(it))?;
     let hubs = Vec::from_iter(BTreeSet::from_iter(given.iter().cloned().chain([address()])));
     ensure!(hubs.len() <= MOST_HUBS, "a scheme has at most {MOST_HUBS} hubs");
+    let history = incarnation();
     be_informed(hub).await?;
     let before = hub.read(Hub::all_hubs);
     if hubs != before {
@@ -119,7 +133,7 @@ pub(super) async fn link(hub: Ref<Hub>, given: &[String]) -> Result<()> {
         }
         check_hubs(hub, &before)?;
     }
-    companion::note(hub, &Note::Link(hubs)).await
+    companion::note_in(hub, history, &Note::Link(hubs)).await
 }
 
 fn check_hubs(hub: Ref<Hub>, hubs: &[String]) -> Result<()> {
@@ -148,11 +162,11 @@ async fn enter(hub: Ref<Hub>, hubs: &[String]) -> Result<Standing> {
 }
 
 /// Every hub, once all have entered.
-struct Scheme(Vec<Standing>);
+pub(super) struct Scheme(pub Vec<Standing>);
 
 impl Scheme {
     /// `None` for a hub that is alone.
-    async fn of(hub: Ref<Hub>) -> Result<Option<Self>> {
+    pub async fn of(hub: Ref<Hub>) -> Result<Option<Self>> {
         be_informed(hub).await?;
         let hubs = hub.read(Hub::all_hubs);
         if hubs.len() == 1 {
@@ -168,19 +182,26 @@ impl Scheme {
     }
 
     /// Each hub that has a part in a window, with its own number for that. Those of a closed window never change.
-    fn parts(&self, number: u64) -> Result<Vec<(&String, u64)>> {
+    fn parts(&self, number: u64) -> Result<Vec<(&Standing, u64)>> {
         let open = self.open();
         ensure!((1..=open).contains(&number), "there is no window {number}; the open one is {open}");
-        Ok(self.0.iter().filter_map(|it| Some((&it.address, it.part_of(number)?))).collect())
+        Ok(self.0.iter().filter_map(|it| Some((it, it.part_of(number)?))).collect())
     }
 
+    /// If it `has_all` ledgers, two that different hubs have under one name are kept apart, as `name@address`.
     async fn add_up(
         &self,
         hub: Ref<Hub>,
         number: u64,
-        part: impl Fn(&str, u64) -> Promise<Window>,
+        has_all: bool,
+        part: impl Fn(&Standing, u64) -> Promise<Window>,
     ) -> Result<Window> {
-        let parts = ask(self.parts(number)?.into_iter().map(|(it, own)| (it, part(it, own)))).await?;
+        let hubs = self.parts(number)?;
+        let mut parts = ask(hubs.iter().map(|&(it, own)| (&it.address, part(it, own)))).await?;
+        if has_all && parts.len() > 1 {
+            let parts = hubs.iter().map(|it| it.0).zip(&mut parts).filter(|(it, _)| it.knows_homes);
+            tell_apart(parts.map(|(it, part)| (&it.address, part)).collect()).await?;
+        }
         check_hubs(hub, &self.0[0].hubs)?;
         let closed = parts.iter().try_fold(Time(0), |latest, it| Some(it.closed?.max(latest)));
         let mut sums = BTreeMap::<_, i128>::new();
@@ -192,6 +213,21 @@ impl Scheme {
     }
 }
 
+async fn tell_apart(mut parts: Vec<(&String, &mut Window)>) -> Result<()> {
+    let names = |part: &Window| Vec::from_iter(part.positions.iter().map(|it| it.ledger.clone()));
+    let homes =
+        ask(parts.iter().map(|(it, part)| (*it, peer(it).with_expiry(PATIENCE).homes(names(part))))).await?;
+    let positions =
+        parts.iter_mut().zip(&homes).flat_map(|((_, part), homes)| part.positions.iter_mut().zip(homes));
+    let positions = Vec::from_iter(positions.filter_map(|(it, home)| Some((it, home.as_ref()?))));
+    let mut ledgers = BTreeMap::<String, BTreeSet<_>>::new();
+    positions.iter().for_each(|(it, home)| _ = ledgers.entry(it.ledger.clone()).or_default().insert(*home));
+    for (position, home) in positions.into_iter().filter(|(it, _)| ledgers[&it.ledger].len() > 1) {
+        position.ledger += &format!("@{home}");
+    }
+    Ok(())
+}
+
 /// Passes on what a hub that was alone has found, if it still is.
 fn if_alone<T>(hub: Ref<Hub>, answer: Result<T>) -> Result<T> {
     check_hubs(hub, &[address()]).and(answer)
@@ -199,83 +235,60 @@ fn if_alone<T>(hub: Ref<Hub>, answer: Result<T>) -> Result<T> {
 
 pub(super) async fn close(hub: Ref<Hub>, number: u64) -> Result<Window> {
     match Scheme::of(hub).await? {
-        Some(scheme) => scheme.add_up(hub, number, |it, own| peer(it).with_expiry(PATIENCE).close(own)).await,
+        Some(scheme) => {
+            scheme
+                .add_up(hub, number, true, |it, own| peer(&it.address).with_expiry(PATIENCE).close(own))
+                .await
+        }
         None => if_alone(hub, windows::close(hub, number).await),
     }
 }
 
-/// With `only`, just that ledger's position.
-pub(super) async fn window(hub: Ref<Hub>, number: Option<u64>, only: Option<&str>) -> Result<Window> {
+/// With `only`, just that ledger's positions.
+pub(super) async fn window(hub: Ref<Hub>, number: Option<u64>, only: Option<&Member>) -> Result<Window> {
     let Some(scheme) = Scheme::of(hub).await? else {
-        return if_alone(hub, current(hub).await?.read(|windows| windows.show(number, only)));
+        return if_alone(hub, own_part(hub, number, only).await);
     };
-    let part = |it: &str, own| peer(it).with_expiry(PATIENCE).window(own, only.map(str::to_owned));
-    scheme.add_up(hub, number.unwrap_or(scheme.open()), part).await
-}
-
-/// A bank may read a payment's line while its escrow still calls it pending, so that is no "none".
-pub(super) async fn window_of(hub: Ref<Hub>, id: &str, payer: Option<&Side>) -> Result<Option<u64>> {
-    if let Some(window) = find(hub, id, payer).await? {
-        return Ok(Some(window));
-    }
-    let peers = hub.read(Hub::peers);
-    let ask_peer = |it: &str| peer(it).with_expiry(PATIENCE).is_paying(id, payer.cloned());
-    let is_paying = ask(peers.iter().map(|it| (it, ask_peer(it)))).await?.contains(&true)
-        || is_paying(hub, id, payer).await?;
-    match find(hub, id, payer).await? {
-        None if is_paying => Err(under_way(id)),
-        window => Ok(window),
-    }
-}
-
-/// Of a settlement's status.
-#[record]
-struct Unfinished {
-    id: String,
-    outcome: Outcome,
-    #[serde(default)]
-    payer: Option<Side>,
-}
-
-async fn is_paying(hub: Ref<Hub>, id: &str, payer: Option<&Side>) -> Result<bool> {
-    let is_it = |it: &Unfinished| {
-        let is_payers = it.payer.as_ref().is_some_and(|its| payer.is_none_or(|payer| payer == its));
-        it.id == id && it.outcome != Outcome::Refunded && is_payers
+    let part = |it: &Standing, own| match (peer(&it.address).with_expiry(PATIENCE), only) {
+        (peer, Some(member)) if it.knows_homes => peer.window_at(own, member),
+        (peer, _) => peer.window(own, only.map(|it| it.name.clone())),
     };
-    let (escrow, mut after) = (hub.read(|hub| hub.place.party), None);
-    loop {
-        let page = escrow.call::<Page<Unfinished, u64>>("unfinished", (after, 1000));
-        let Page { rows, next, .. } = answer("the escrow", PATIENCE, page).await?;
-        let is_found = rows.iter().any(is_it);
-        if is_found || next.is_none() {
-            return Ok(is_found);
-        }
-        after = next;
-    }
+    scheme.add_up(hub, number.unwrap_or(scheme.open()), only.is_none(), part).await
 }
 
-async fn find(hub: Ref<Hub>, id: &str, payer: Option<&Side>) -> Result<Option<u64>> {
-    let Some(Scheme(all)) = Scheme::of(hub).await? else {
-        return current(hub).await?.read(|windows| windows.find(id, payer));
-    };
-    let find = |it: &str| peer(it).with_expiry(PATIENCE).window_of(id, payer.cloned());
-    let found = ask(all.iter().map(|it| (&it.address, find(&it.address)))).await?;
-    let mut found = all.iter().zip(found).filter_map(|(it, own)| Some(it.offset? + own?));
-    let first = found.next();
-    ensure!(found.next().is_none(), "several have paid under that ID; give the `payer`");
-    Ok(first)
+async fn own_part(hub: Ref<Hub>, number: Option<u64>, only: Option<&Member>) -> Result<Window> {
+    let mut window = current(hub).await?.read(|windows| windows.show(number))?;
+    if let Some(member) = only {
+        let names = member.names_in(hub, &window).await?;
+        window.positions.retain(|it| names.contains(&it.ledger));
+    }
+    Ok(window)
+}
+
+async fn own_payments(
+    hub: Ref<Hub>,
+    number: u64,
+    member: &Member,
+    (after, limit): (Option<u64>, Option<usize>),
+) -> Result<Page<Netted, u64>> {
+    let (windows, history) = (current(hub).await?, incarnation());
+    let names = member.names_in(hub, &windows.read(|windows| windows.show(Some(number)))?).await?;
+    if history != incarnation() {
+        return Err(for_now("unavailable", "the hub was restored"));
+    }
+    windows.read(|windows| windows.payments(number, &names, after, limit))
 }
 
 /// Lists one part after another.
 pub(super) async fn payments(
     hub: Ref<Hub>,
     number: u64,
-    ledger: &str,
+    member: &Member,
     after: Option<u64>,
     limit: Option<usize>,
 ) -> Result<Page<Netted, u64>> {
     let Some(scheme) = Scheme::of(hub).await? else {
-        return current(hub).await?.read(|windows| windows.payments(number, ledger, after, limit));
+        return own_payments(hub, number, member, (after, limit)).await;
     };
     let (parts, after) = (scheme.parts(number)?, after.unwrap_or(0));
     let (first, row) = ((after >> ROW_BITS) as usize, after % (1 << ROW_BITS));
@@ -285,8 +298,12 @@ pub(super) async fn payments(
     for (place, (it, own)) in (0_u64..).zip(parts).skip(first) {
         // A page that is full still looks for a row, to say whether there are more.
         let room = limit - rows.len();
-        let page = peer(it).with_expiry(PATIENCE).payments(own, ledger, after.take(), room.max(1));
-        let page = answer(&format!("the hub {it}"), PATIENCE, page).await?;
+        let (peer, after) = (peer(&it.address).with_expiry(PATIENCE), after.take());
+        let page = match it.knows_homes {
+            true => peer.payments_at(own, member, after, room.max(1)),
+            false => peer.payments(own, &member.name, after, room.max(1)),
+        };
+        let page = answer(&format!("the hub {}", it.address), PATIENCE, page).await?;
         let next = match room {
             0 => (!page.rows.is_empty() || page.more).then_some(0),
             _ => page.next.map(|row| if row < CARRIED { row } else { row - CARRIED + CARRIED_BIT }),
@@ -349,8 +366,27 @@ impl Peer {
         windows::close(called_by_peer(this).await?, number).await
     }
 
+    pub async fn admission(this: Ref<Self>, name: String, bank: String) -> Result<Admission> {
+        Ok(members::admissions(called_by_peer(this).await?, &[(name, bank)]).await?.remove(0))
+    }
+
+    /// The address of each name's ledger.
+    pub async fn homes(this: Ref<Self>, names: Vec<String>) -> Result<Vec<Option<String>>> {
+        Ok(members::homes(called_by_peer(this).await?, &names)
+            .await?
+            .into_iter()
+            .map(Home::address)
+            .collect())
+    }
+
+    /// Only a hub that has yet to be upgraded gives `only`, or calls `payments`.
     pub async fn window(this: Ref<Self>, number: u64, only: Option<String>) -> Result<Window> {
-        current(called_by_peer(this).await?).await?.read(|it| it.show(Some(number), only.as_deref()))
+        let only = only.map(|name| Member { name, ledger: None });
+        own_part(called_by_peer(this).await?, Some(number), only.as_ref()).await
+    }
+
+    pub async fn window_at(this: Ref<Self>, number: u64, member: Member) -> Result<Window> {
+        own_part(called_by_peer(this).await?, Some(number), Some(&member)).await
     }
 
     pub async fn window_of(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<Option<u64>> {
@@ -358,7 +394,15 @@ impl Peer {
     }
 
     pub async fn is_paying(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<bool> {
-        is_paying(called_by_peer(this).await?, &id, payer.as_ref()).await
+        let hub = called_by_peer(this).await?;
+        match &payer {
+            Some(payer) => tracing::is_paying(hub, &id, payer).await,
+            None => tail!(Self::search(this, Search::begin(hub, &id).await?)),
+        }
+    }
+
+    pub(super) async fn search(this: Ref<Self>, search: Search) -> Result<bool> {
+        search.go_on(this).await
     }
 
     pub async fn payments(
@@ -368,9 +412,18 @@ impl Peer {
         after: Option<u64>,
         limit: usize,
     ) -> Result<Page<Netted, u64>> {
-        current(called_by_peer(this).await?)
-            .await?
-            .read(|it| it.payments(number, &ledger, after, Some(limit)))
+        let member = Member { name: ledger, ledger: None };
+        own_payments(called_by_peer(this).await?, number, &member, (after, Some(limit))).await
+    }
+
+    pub async fn payments_at(
+        this: Ref<Self>,
+        number: u64,
+        member: Member,
+        after: Option<u64>,
+        limit: usize,
+    ) -> Result<Page<Netted, u64>> {
+        own_payments(called_by_peer(this).await?, number, &member, (after, Some(limit))).await
     }
 
     pub async fn prune(this: Ref<Self>, through: u64) -> Result<bool> {

@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Hub, check_member, lists, not_admitted};
+use super::{Hub, check_seat, lists, members};
 use crate::{
     PATIENCE, Page, Refusal, answer,
     bank::IdState,
@@ -60,7 +60,6 @@ pub(super) struct Terms {
     pub reference: Option<String>,
     pub timeout_ms: u64,
     pub may_wait: bool,
-    /// A queued payment has only its timeout, so that an escrow of version 0.7 takes it.
     pub deadline: Option<Time>,
 }
 
@@ -74,7 +73,7 @@ impl Terms {
         };
         let (timeout_ms, may_wait) =
             (pay_within_ms.unwrap_or(TIMEOUT_MS), transfer.mode == Mode::Offer && !is_void);
-        let deadline = transfer.deadline.filter(|_| transfer.mode == Mode::Pay && !is_void);
+        let deadline = transfer.deadline.filter(|_| !is_void);
         Self { is_void, account, amount, reference, timeout_ms, may_wait, deadline }
     }
 }
@@ -139,29 +138,30 @@ async fn status_of(escrow: Ref, own: &str, account: u64, id: &str) -> Result<Opt
     answer("the escrow", PATIENCE, escrow.call("status_of", (id, payer))).await
 }
 
-pub(super) fn escrow_and_name(hub: Ref<Hub>, bank: &str) -> Result<(Ref, String)> {
-    hub.read(|hub| Some((hub.place.party, hub.names.get(bank).or_else(|| hub.former.get(bank))?)))
-        .ok_or_else(|| not_admitted(bank))
+pub(super) async fn escrow_and_name(hub: Ref<Hub>, bank: &str) -> Result<(Ref, String)> {
+    Ok((hub.read(|hub| hub.place.party), members::name_of(hub, bank).await?))
 }
 
-/// Returns once the escrow is whole, and has each transfer that came earlier. Those first ask it for two tellers at most.
-async fn let_earlier_arrive(hub: Ref<Hub>) -> Result<()> {
+/// Returns once the escrow is whole, and has each transfer that came earlier. Those first ask it for a seat and two tellers at most.
+async fn let_earlier_arrive(hub: Ref<Hub>, bank: &str) -> Result<(Ref, String)> {
     lists::flush(hub);
-    catch_up(hub).await?;
-    catch_up(hub).await
+    escrow_and_name(hub, bank).await?;
+    for _ in 0..3 {
+        catch_up(hub).await?;
+    }
+    escrow_and_name(hub, bank).await
 }
 
 pub(super) async fn unended(hub: Ref<Hub>, bank: &str, after: Option<u64>) -> Result<Page<Unended, u64>> {
-    if after.is_none() {
-        let_earlier_arrive(hub).await?;
-    }
-    let (escrow, own) = escrow_and_name(hub, bank)?;
+    let (escrow, own) = match after {
+        None => let_earlier_arrive(hub, bank).await?,
+        Some(_) => escrow_and_name(hub, bank).await?,
+    };
     answer("the escrow", PATIENCE, escrow.call("unended", (own, after))).await
 }
 
 pub(super) async fn probe(hub: Ref<Hub>, bank: &str, account: u64, id: &str) -> Result<Status> {
-    let_earlier_arrive(hub).await?;
-    let (escrow, own) = escrow_and_name(hub, bank)?;
+    let (escrow, own) = let_earlier_arrive(hub, bank).await?;
     let status = status_of(escrow, &own, account, id).await?;
     status.ok_or_else(|| refusal("no_payment", format!("the hub is not paying `{id}`")))
 }
@@ -174,7 +174,7 @@ pub(super) async fn vet(hub: Ref<Hub>, ledger: &str) -> Result<()> {
 pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Result<Status> {
     ensure!(transfer.amount > 0, "an amount must be above zero");
     lists::flush(hub);
-    let (escrow, ref own) = escrow_and_name(hub, bank)?;
+    let (escrow, ref own) = escrow_and_name(hub, bank).await?;
     let (tellers, within_ms) = match prepare(hub, escrow, bank, own, transfer).await {
         Ok(prepared) => prepared,
         Err(error) => {
@@ -185,6 +185,9 @@ pub(super) async fn make(hub: Ref<Hub>, bank: &str, transfer: &Transfer) -> Resu
         }
     };
     let (mut payer, is_void) = (tellers[0], within_ms.is_none());
+    // An escrow of version 0.7 takes no deadline, so there a queued payment has only its timeout.
+    let is_undated = transfer.mode == Mode::Offer && !is_void && hub.read(|hub| hub.seats.is_escrow_old);
+    let transfer = &Transfer { deadline: transfer.deadline.filter(|_| !is_undated), ..transfer.clone() };
     let mut answer = settle(escrow, own, tellers, transfer, within_ms).await;
     // Version 0.6 paid from split-off accounts too, and a repeat gets that outcome.
     if answer.as_ref().is_err_and(|error| has_code(error, &["not_allowed"]))
@@ -241,7 +244,7 @@ async fn prepare(
         None => ([payer; 2], None),
         _ => ([payer, teller(hub, escrow, &transfer.payee.ledger).await?], transfer.time_to_pay(now())),
     };
-    check_member(hub, bank, own).map(|()| prepared)
+    check_seat(hub, bank, own).map(|()| prepared)
 }
 
 /// With no time to pay in, it voids the ID.

@@ -107,7 +107,13 @@ fn banks_at_different_hubs_pay_ask_and_return_and_one_window_nets_them() {
         assert_eq!(rows, north.window_payments(1, None, None).wait().unwrap().rows);
     }
     while !linked.centres[0].hub.prune(1).wait().unwrap() {}
-    assert_eq!(linked.centres[0].hub.window_of("tip", None).wait().unwrap(), None);
+    let window_of = |id, payer: Option<&str>| {
+        let payer = payer.map(|it| Side { ledger: it.into(), account: 1 });
+        linked.centres[0].hub.window_of(id, payer).wait().map_err(code)
+    };
+    let too_old = Err("error: too_old".into());
+    assert_eq!([window_of("tip", None), window_of("tip", Some("west"))], [too_old.clone(), too_old]);
+    assert_eq!(window_of("tip", Some("south")), Ok(None));
 }
 
 #[test]
@@ -309,14 +315,14 @@ fn a_members_bank_enlists_by_itself_and_its_hubs_share_one_limit() {
         (ledger, world.deploy::<Bank>(kernel, "bank", bank::run, (ledger.reference(),)), world.backup(kernel))
     });
     let ((ledger, first, backup), (_, second, _)) = (&members[0], &members[1]);
-    let enlist = |anew| first.enlist(&hubs[0], Some(anew)).wait().map_err(code);
+    let enlist = |anew| first.enlist(&hubs[0], Some(anew), None).wait().map_err(code);
     assert_eq!(enlist(false), Err("error: not_allowed".into()));
     centres.iter().for_each(|(_, hub)| hub.admit_members(true).wait().unwrap());
     assert_eq!(enlist(false), Err("error: not_allowed".into()));
     centres.iter().for_each(|(_, hub)| hub.link(hubs.clone()).wait().unwrap());
     for ((ledger, bank, _), own) in members.iter().zip(&hubs) {
         ledger.share_mandate("hubs", escrows.clone()).wait().unwrap();
-        hubs.iter().for_each(|hub| bank.enlist(hub, None).wait().unwrap());
+        hubs.iter().for_each(|hub| bank.enlist(hub, None, None).wait().unwrap());
         bank.join_scheme(own, hubs.clone()).wait().unwrap();
     }
     let pay = |bank: &Remote<Bank>, id, to, amount| fate(bank.pay(order_to(id, to, 1, amount)).wait());

@@ -285,7 +285,10 @@ fn lines_and_payments_from_either_side_of_the_upgrade_are_listed_returned_and_pr
     scheme.prune_bank(1);
     while !hub.prune(1).wait().unwrap() {}
     assert_eq!(south.statement(1, None, None, None).wait().unwrap().rows, []);
-    assert_eq!(ids.map(|id| hub.window_of(id, None).wait().unwrap()), [None; 3]);
+    assert_eq!(
+        ids.map(|id| hub.window_of(id, None).wait().map_err(code)),
+        ids.map(|_| Err("error: too_old".into()))
+    );
 }
 
 #[test]

@@ -194,11 +194,19 @@ fn a_request_to_an_account_outside_the_mandate_is_declined_or_expires() {
 #[test]
 fn a_request_stays_one_when_its_bank_is_renamed() {
     let world = World::new();
-    let scheme = Scheme::new(&world);
+    let (scheme, [kernel]) = (Scheme::new(&world), world.kernels());
     let ([payer, payee, _], request) = (scheme.banks, request("a", 10, scheme.in_an_hour()));
     payee.request(&request).wait().unwrap();
-    connect(scheme.centre.escrow, "southern", scheme.ledgers[1]);
-    scheme.centre.hub.admit("southern", payee.address().wait().unwrap()).wait().unwrap();
+    // Only another hub can give it another name.
+    let escrow = world.deploy::<Escrow>(kernel, "escrow", settlement::escrow::run, ());
+    escrow.enrol(scheme.directory.address_of("directory"), None).wait().unwrap();
+    let hub = world.deploy::<Hub>(kernel, "hub", hub::run, (escrow.reference(),));
+    connect(escrow, "south", scheme.ledgers[1]);
+    for (place, name) in [(0, "north"), (1, "southern")] {
+        connect(escrow, name, scheme.ledgers[place]);
+        hub.admit(name, scheme.kernels[place].address_of("bank")).wait().unwrap();
+        scheme.banks[place].join(kernel.address_of("hub")).wait().unwrap();
+    }
     payee.request(&request).wait().unwrap();
     for open in payer.requests(1, None, None).wait().unwrap().rows {
         payer.accept(1, open.id).wait().unwrap();

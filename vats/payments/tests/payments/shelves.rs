@@ -145,7 +145,9 @@ fn windows_list_and_find_each_commit_once_until_they_are_pruned() {
         while !hub.prune(pruned).wait().unwrap() {}
         for (&(window, bank), rows) in &expected {
             for Netted { id, payer, .. } in rows.iter().step_by(97) {
-                assert_eq!(hub.window_of(id, payer).wait(), Ok(Some(window).filter(|it| *it > pruned)));
+                let expected =
+                    if window > pruned { Ok(Some(window)) } else { Err("error: too_old".to_owned()) };
+                assert_eq!(hub.window_of(id, payer).wait().map_err(code), expected);
             }
             if window <= pruned {
                 assert!(scheme.banks[bank].window_payments(window, None, None).wait().is_err());
@@ -159,6 +161,7 @@ fn windows_list_and_find_each_commit_once_until_they_are_pruned() {
             assert_eq!(net, rows.iter().map(|it| it.amount).sum());
         }
     }
-    assert_eq!([4497, 4464].map(|nth| hub.window_of(id_of(nth), None).wait()), [Ok(Some(3)), Ok(None)]);
+    let windows = [4497, 4464].map(|nth| hub.window_of(id_of(nth), None).wait().map_err(code));
+    assert_eq!(windows, [Ok(Some(3)), Err("error: too_old".into())]);
     assert!(hub.window_of(id_of(4499), None).wait().is_err());
 }

@@ -97,7 +97,10 @@ fn a_pending_payment_holds_up_no_window_and_stays_in_the_next_after_a_restore() 
     assert!(reader.call::<Window>("close_window", (3,)).wait().is_err());
 
     while !hub.prune(1).wait().unwrap() {}
-    assert_eq!(["quick", "slow"].map(|id| reader.window_of(id, None).wait().unwrap()), [None, Some(2)]);
+    assert_eq!(
+        ["quick", "slow"].map(|id| reader.window_of(id, None).wait().map_err(code)),
+        [Err("error: too_old".into()), Ok(Some(2))]
+    );
 }
 
 #[test]

@@ -94,7 +94,7 @@ impl Clearing {
         if !sent.is_empty() {
             let (hub, until) = (self.bank.read(|it| it.hub.clone()), Moment::now() + SETTLING);
             self.flights.insert(&flight, &Flight { hub, until, open: pack(&sent) });
-            _ = this.hear(flight, Parts::of(switch.with_expiry(PATIENCE).transfer_all(pack(&transfers))));
+            _ = this.hear(flight, Parts::of(switch.with_expiry(PATIENCE).transfer_list(pack(&transfers))));
         }
     }
 

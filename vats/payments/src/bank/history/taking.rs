@@ -7,7 +7,7 @@ use vatkeep_sdk::prelude::*;
 use super::paged::Seen;
 use crate::{
     bank::{Bank, core::Booked, payrolls::payroll_of, requests},
-    companion::unpack_rows,
+    companion::Rows,
     messages::Side,
 };
 
@@ -67,8 +67,8 @@ impl Seen<'_> {
 }
 
 impl Bank {
-    pub(in crate::bank) fn take_packed(&mut self, packed: &[u8]) {
-        let (mut rest, mut lines) = (unpack_rows(packed).peekable(), Vec::with_capacity(AT_ONCE));
+    pub(in crate::bank) fn take_packed(&mut self, rows: &mut Rows<'_>) {
+        let (mut rest, mut lines) = (rows.unpack().peekable(), Vec::with_capacity(AT_ONCE));
         while rest.peek().is_some() {
             lines.clear();
             lines.extend(rest.by_ref().take(page_of(AT_ONCE)));

@@ -5,12 +5,14 @@
 //! restored lists its outcomes in a new order, but with their old tries, so the same cuts sort them as before.
 //! A closed window is shown only once the escrow's directory has it.
 
+mod cuts;
 mod payments;
 pub(super) mod refiling;
 
 use std::collections::BTreeMap;
 
-use payments::Commit;
+use cuts::{Cut, MOST_PENDING, Sorting};
+pub(super) use cuts::{Unfinished, list_pending};
 pub(super) use payments::Decided;
 use refiling::Refiling;
 use vatkeep_sdk::prelude::*;
@@ -19,19 +21,14 @@ use super::{Hub, Note, current};
 use crate::{
     Bell, MAX_ID_BYTES, PATIENCE, Page, SLICE_ROWS, check_text,
     companion::{self, Reading},
-    digest, for_now,
-    messages::{Outcome, Side},
+    for_now,
+    messages::Side,
     refusal,
     shelf::Shelf,
 };
 
-/// A cut must fit in one note.
-const MOST_PENDING: usize = 100_000;
-/// Each is sought on the shelf, which reads tens of KiB, and a crank may read only so much.
-const PENDING_AT_ONCE: usize = 100;
 /// It sorts after every outcome's number, and any client can hold it.
 pub(super) const CARRIED: u64 = 1 << 52;
-const DIGEST_BYTES: usize = 8;
 /// Nothing is read for this long at a time, while the directory has yet to answer.
 const RECORDING: Duration = Duration::from_millis(500);
 /// A recovered escrow lists a commit only once a ledger has confirmed it again. One that takes longer was undone by the loss.
@@ -47,18 +44,6 @@ type Name = (String, String);
 
 fn name(id: &str, payer: Option<&Side>) -> Name {
     (id.to_owned(), payer.map_or_else(String::new, |it| format!("{}/{}", it.account, it.ledger)))
-}
-
-fn digest_of((id, payer): &Name) -> [u8; DIGEST_BYTES] {
-    digest(&format!("{}/{id}{payer}", id.len())).to_be_bytes()
-}
-
-#[record]
-struct Unfinished {
-    id: String,
-    outcome: Outcome,
-    #[serde(default)]
-    payer: Option<Side>,
 }
 
 #[record]
@@ -89,23 +74,6 @@ pub struct Netted {
     /// The account whose own ID that is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payer: Option<Side>,
-}
-
-#[record]
-#[derive(Clone)]
-struct Cut {
-    before: Time,
-    /// The digests of their names. They are in order once all are listed.
-    pending: Bytes,
-}
-
-impl Cut {
-    /// Only times can be compared if version 0.6 made the cut, or an earlier one the settlement.
-    fn follows(&self, last_try: Option<u64>, row: &Commit) -> bool {
-        let pending = self.pending.as_chunks::<DIGEST_BYTES>().0;
-        row.attempt.zip(last_try).map_or(row.submitted < Some(self.before.0), |(own, last)| own <= last)
-            && pending.binary_search(&digest_of(&name(row.id, row.payer().as_ref()))).is_err()
-    }
 }
 
 #[record]
@@ -168,6 +136,9 @@ pub struct Windows {
     #[section]
     #[serde(default, rename = "shelf")]
     shelf: Shelf,
+    #[section]
+    #[serde(default, rename = "sorting")]
+    sorting: Sorting,
 }
 
 #[methods]
@@ -190,13 +161,17 @@ impl Windows {
         self.recorded
     }
 
+    pub(super) fn last_pruned(&self) -> u64 {
+        self.pruned
+    }
+
     fn count_of(&self, window: u64) -> u64 {
         self.counts.get(&window).unwrap_or(0)
     }
 
-    /// Whether a window that was fetched from the log has yet to get its settlements back.
+    /// Whether a window that was fetched from the log has yet to get its settlements back, or there are too many to tell.
     pub(super) fn is_recounting(&self) -> bool {
-        self.fetched.iter().any(|(window, _)| self.lacks_some(window))
+        self.fetched.iter().any(|(window, _)| self.lacks_some(window) || is_spent())
     }
 
     fn lacks_some(&self, window: u64) -> bool {
@@ -228,6 +203,7 @@ impl Windows {
         last_try: Option<u64>,
     ) {
         if !self.closed.contains(&window.number) {
+            self.drop_cut(window.number);
             self.cuts.insert(&window.number, cut);
             last_try.inspect(|last| self.last_tries.insert(&window.number, last));
             self.closed.insert(&window.number, window);
@@ -340,13 +316,12 @@ impl Windows {
         self.check_number(number).map(|()| number)
     }
 
-    pub(super) fn show(&self, number: Option<u64>, only: Option<&str>) -> Result<Window> {
+    pub(super) fn show(&self, number: Option<u64>) -> Result<Window> {
         let number = number.unwrap_or(self.recorded + 1);
         self.check_settled(number)?;
         let open = || Window { number, closed: None, positions: self.sums_of(number) };
         let mut window = self.closed.get(&number).unwrap_or_else(open);
         window.closed.take_if(|_| number > self.recorded);
-        window.positions.retain(|it| only.is_none_or(|only| only == it.ledger));
         Ok(window)
     }
 
@@ -361,13 +336,13 @@ impl Windows {
     pub(super) fn payments(
         &self,
         number: u64,
-        ledger: &str,
+        names: &[String],
         after: Option<u64>,
         limit: Option<usize>,
     ) -> Result<Page<Netted, u64>> {
         self.check_filed(number)?;
         ensure!(number > self.pruned, "the payments of window {number} have been pruned");
-        Ok(Page::of(self.netted_after(number, ledger, after.unwrap_or(0)), limit))
+        Ok(Page::of(self.netted_after(number, names, after.unwrap_or(0)), limit))
     }
 
     pub(super) fn prune(&mut self, through: u64) -> Result<bool> {
@@ -392,47 +367,25 @@ impl Windows {
             {
                 return Some(Step::Wait);
             }
-            self.finish_count();
-            self.cuts.remove(&window);
+            loop {
+                self.drop_cut(self.counting);
+                self.finish_count();
+                if self.counting > self.recorded || self.lacks_some(self.counting) || is_spent() {
+                    break;
+                }
+            }
             Some(Step::Again)
         } else if window > self.recorded + 1 {
             Some(Step::Record)
         } else if self.cuts.contains(&window) {
             Some(Step::Seal)
         } else if window <= self.wanted {
-            self.cuts.insert(&window, &Cut { before: Time(now().0 + 1), pending: Bytes::new() });
-            self.listing = Some((incarnation(), None));
+            self.begin_cut();
             Some(Step::Cut)
         } else {
             self.audit_slice(self.unaudited()?);
             Some(Step::Again)
         }
-    }
-
-    /// Gives the cut up if the listing has failed. Nothing has been sorted by it yet.
-    fn take_pending(&mut self, page: Option<&(u64, Page<Unfinished, u64>)>) {
-        let (mut cut, listing) =
-            (self.cuts.remove(&self.counting).expect("it is being listed"), self.listing.take());
-        let Some((last_try, page)) = page.filter(|_| listing.is_some_and(|it| it.0 == incarnation())) else {
-            return;
-        };
-        if listing.is_some_and(|it| it.1.is_none()) {
-            self.last_tries.insert(&self.counting, last_try);
-        }
-        // A try that was dropped may outlast the one that paid its ID.
-        let pending = page.rows.iter().filter(|it| it.outcome == Outcome::Pending);
-        let unpaid = pending.filter(|it| self.window_named(&it.id, it.payer.as_ref()).is_none());
-        let names = unpaid.map(|it| name(&it.id, it.payer.as_ref()));
-        cut.pending.extend(names.flat_map(|it| digest_of(&it)));
-        if cut.pending.len() > MOST_PENDING * DIGEST_BYTES {
-            self.wanted = self.recorded;
-            return self.news.ring();
-        }
-        match page.next {
-            Some(next) => self.listing = Some((incarnation(), Some(next))),
-            None => cut.pending.as_chunks_mut::<DIGEST_BYTES>().0.sort_unstable(),
-        }
-        self.cuts.insert(&self.counting, &cut);
     }
 
     fn seal(&mut self, currencies: &[Option<String>]) {
@@ -465,22 +418,6 @@ enum Step {
     Record,
 }
 
-/// Lists a page of the settlements that are pending at a cut. Returns false if no cut is being made.
-pub(super) async fn list_pending(hub: Ref<Hub>, round: u64) -> bool {
-    let (escrow, windows) = hub.read(|hub| (hub.place.party, hub.windows));
-    let Some((_, after)) = windows.read(|windows| windows.listing) else { return false };
-    let (last_try, page) = join(
-        escrow.call::<u64>("last_try", ()),
-        escrow.call::<Page<Unfinished, u64>>("unfinished", (after, PENDING_AT_ONCE)),
-    )
-    .await;
-    let page = last_try.ok().zip(page.ok());
-    if companion::is_latest(hub, round) {
-        windows.update(|windows| windows.take_pending(page.as_ref()));
-    }
-    true
-}
-
 /// Takes the next step in closing a window, if there is one. Returns how to rest after it.
 pub(super) async fn go_on(hub: Ref<Hub>, round: u64) -> Option<Reading> {
     let (escrow, windows) = hub.read(|hub| (hub.place.party, hub.windows));
@@ -510,7 +447,7 @@ pub(super) async fn go_on(hub: Ref<Hub>, round: u64) -> Option<Reading> {
             }
             windows.update(|windows| {
                 windows.recorded = number;
-                windows.cuts.remove(&number);
+                windows.drop_cut(number);
                 windows.news.ring();
                 MISSED.clear(number - 1);
             });
@@ -537,5 +474,5 @@ pub(super) async fn close(hub: Ref<Hub>, number: u64) -> Result<Window> {
             return Err(unrecorded(number));
         }
     }
-    windows.read(|windows| windows.show(Some(number), None))
+    windows.read(|windows| windows.show(Some(number)))
 }

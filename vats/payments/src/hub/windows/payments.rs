@@ -9,7 +9,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Netted, Windows, name};
 use crate::{
-    companion::unpack_rows,
+    companion::Rows,
     messages::{Outcome, Side},
     shelf::{Key, merge},
 };
@@ -20,7 +20,7 @@ const ID: u8 = 1;
 /// A committed settlement as its escrow packs it. It is stored so too, after its window's number in eight bytes.
 #[derive(Serialize, Deserialize)]
 pub(in crate::hub) struct Commit<'a> {
-    number: u64,
+    pub(super) number: u64,
     pub(super) attempt: Option<u64>,
     pub(super) submitted: Option<u64>,
     pub(super) id: &'a str,
@@ -106,35 +106,29 @@ impl Decided {
 }
 
 impl Windows {
-    pub(in crate::hub) fn count(&mut self, packed: &[u8]) {
-        // From the first window that may take more: its cut and last try, how many it gets, and their sums.
-        let mut windows = Vec::new();
-        let may_shelve = self.shelf.open() && self.is_refiled();
-        for (commit, bytes) in unpack_rows::<Commit>(packed) {
-            let mut nth = 0;
-            let (window, (cut, count, sums)) = loop {
-                let window = self.counting + nth as u64;
-                if nth == windows.len() {
-                    let cut = self.cuts.get(&window).map(|cut| (cut, self.last_tries.get(&window)));
-                    windows.push((cut, 0, BTreeMap::<&str, i128>::new()));
-                }
-                if windows[nth].0.as_ref().is_none_or(|(cut, last_try)| cut.follows(*last_try, &commit)) {
-                    break (window, &mut windows[nth]);
-                }
-                nth += 1;
-            };
+    /// Returns how many bytes of rows it has left.
+    pub(in crate::hub) fn count(&mut self, mut rows: Rows<'_>) -> usize {
+        // By window: how many it gets, and their sums.
+        let mut counted = BTreeMap::<u64, (u64, BTreeMap<&str, i128>)>::new();
+        let (may_shelve, mut bounds) = (self.shelf.open() && self.is_refiled(), self.bounds());
+        while let Some((commit, bytes)) = rows.peek::<Commit>()
+            && let Some(window) = self.window_for(&mut bounds, &commit)
+        {
+            rows.take(bytes);
+            let (count, sums) = counted.entry(window).or_default();
             *count += 1;
             commit.shares.iter().for_each(|&(ledger, amount)| *sums.entry(ledger).or_default() += amount);
-            match !may_shelve || cut.as_ref().is_some_and(|(_, last_try)| last_try.is_none()) {
+            match !may_shelve || self.is_cut_by_time(&mut bounds, window) {
                 true => self.keep_apart(window, &commit),
                 false => self.shelve(window, &commit, bytes),
             }
         }
         self.shelf.close();
-        for (window, (_, count, sums)) in (self.counting..).zip(windows).filter(|(_, it)| it.1 > 0) {
+        for (window, (count, sums)) in counted {
             self.counts.insert(&window, &(self.count_of(window) + count));
             sums.into_iter().for_each(|(ledger, amount)| self.add(&(window, ledger.to_owned()), amount));
         }
+        rows.rest().len()
     }
 
     fn shelve(&mut self, window: u64, commit: &Commit, bytes: &[u8]) {
@@ -186,8 +180,23 @@ impl Windows {
         })
     }
 
-    /// By their outcomes' numbers.
+    /// Of the ledger that has these names, by their outcomes' numbers.
     pub(super) fn netted_after<'a>(
+        &'a self,
+        window: u64,
+        names: &'a [String],
+        after: u64,
+    ) -> impl Iterator<Item = (u64, Netted)> {
+        let mut lists =
+            Vec::from_iter(names.iter().map(|it| self.netted_under(window, it, after).peekable()));
+        std::iter::from_fn(move || {
+            let number = lists.iter_mut().filter_map(|it| Some(it.peek()?.0)).min()?;
+            let rows = lists.iter_mut().filter_map(|it| it.next_if(|(its, _)| *its == number));
+            rows.reduce(|(_, sum), (_, row)| (number, Netted { amount: sum.amount + row.amount, ..sum }))
+        })
+    }
+
+    fn netted_under<'a>(
         &'a self,
         window: u64,
         ledger: &'a str,
