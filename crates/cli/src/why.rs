@@ -129,12 +129,27 @@ fn describe_at_bank(payment: &Value, waits: &[Value]) -> Vec<String> {
     lines
 }
 
+/// A hub uses up an ID by a settlement with this reference, to an account that cannot exist.
+fn is_void(settlement: &Value) -> bool {
+    settlement["reference"] == "voided" && settlement["legs"][1]["account"] == u64::MAX
+}
+
 fn describe_ended(settlement: &Value) -> Vec<String> {
     if let Some(waits) = settlement["waits"].as_array() {
         return describe_at_bank(settlement, waits);
     }
     let submitted =
         settlement["submitted"].as_u64().map(|ms| format!(" It was submitted at {}.", time(Time(ms))));
+    if is_void(settlement) {
+        let Value::Object(mut status) = settlement["status"].clone() else { return Vec::new() };
+        status.insert(
+            "reason".into(),
+            "its bank voided it, as for one that is cancelled or declined, or has expired".into(),
+        );
+        let outcome = proof::outcome(&json!({ "status": status }));
+        let advice = "The escrow has none of its terms. That bank's `payment` gives those, and the reason.";
+        return vec![format!("{outcome}.{}", submitted.unwrap_or_default()), advice.into()];
+    }
     let mut lines = vec![format!("{}.{}", proof::outcome(settlement), submitted.unwrap_or_default())];
     let steps = Step::all_of(settlement);
     for leg in settlement["legs"].as_array().into_iter().flatten() {
@@ -213,6 +228,18 @@ mod tests {
         let evidence =
             json!({ "status": { "id": "rent", "outcome": "committed" }, "account": 1, "waits": waits });
         assert_eq!(describe_ended(&evidence)[1], "  It waited 4000 ms for south to look up the alias.");
+    }
+
+    #[test]
+    fn a_void_is_not_shown_as_a_payment() {
+        let status = json!({ "id": "rent", "outcome": "refunded", "reason": "leg 1: there is no account" });
+        let legs = json!([{ "account": 1, "amount": -1 }, { "account": u64::MAX, "amount": 1 }]);
+        let shown =
+            describe_ended(&json!({ "status": status, "reference": "voided", "legs": legs })).join("\n");
+        assert!(
+            shown.starts_with("rent was refunded (its bank voided it") && !shown.contains("account"),
+            "{shown}"
+        );
     }
 
     #[test]

@@ -103,9 +103,13 @@ impl Join {
         terms["limit"] = json!(limit);
         client.call::<Ref>(ledger, "mandate", &(MANDATE, terms)).await?;
         let seat = Seat { client, ledger, bank, mandate: MANDATE, hubs };
-        let users = seat.share_mandate().await?;
+        // A hub that an earlier command named, and that has not connected, is shut out.
+        let users = seat.users().await?;
+        seat.confine_mandate(&users).await?;
         let enlist = async |&hub: &KernelId| {
-            seat.enlist(hub, &users).await.with_context(|| format!("cannot enlist at {}", operator.name(hub)))
+            seat.enlist(hub, &users, None)
+                .await
+                .with_context(|| format!("cannot enlist at {}", operator.name(hub)))
         };
         // The others may be dead, so they hold up no move.
         enlist(&hubs[0]).await?;

@@ -1,18 +1,24 @@
 //! A bank's part of a scheme: every hub connects its ledger, and it sends through one. `join` does the same without a file.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use anyhow::Result;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use vatkeep_client::{Client, Error, Ref};
+use tokio::time::timeout;
+use vatkeep_client::{Client, Code, Error, Ref};
 use vatkeep_wire::KernelId;
 
-use super::file::NetworkFile;
+use super::file::{NetworkFile, Reference};
 use super::part::Part;
 use super::scheme::{self, MANDATE_REFERENCE, addresses};
 use crate::paging::vat_rows;
 
 /// Under this, [`Given`](super::given::Given) has the bank's hubs as `apply` last left them.
 const JOINED: &str = "bank.join_scheme";
+/// How long a hub that the bank does not send through has to say that it still has the bank.
+const LOOKING: Duration = Duration::from_secs(5);
 
 /// A bank's roots, and its scheme.
 pub struct Seat<'a> {
@@ -24,18 +30,37 @@ pub struct Seat<'a> {
 }
 
 impl Seat<'_> {
-    /// Lets every hub's escrow fetch the mandate. Returns the addresses of the escrows that use it already.
-    pub async fn share_mandate(&self) -> Result<Vec<String>> {
-        let escrows = addresses(self.hubs, "escrow");
-        self.client.call::<()>(self.ledger, "share_mandate", &(self.mandate, escrows)).await?;
+    /// The addresses of the escrows that have connected with the mandate.
+    pub async fn users(&self) -> Result<Vec<String>> {
         let users = vat_rows(self.client, self.ledger, "escrows").await?;
         let users = users.iter().filter(|it| it["mandate"] == self.mandate);
         Ok(users.filter_map(|it| it["escrow"].as_str().map(str::to_owned)).collect())
     }
 
-    pub async fn enlist(&self, hub: KernelId, users: &[String]) -> Result<(), Error> {
-        let anew = !users.contains(&format!("{hub}/escrow"));
-        self.client.call(self.bank, "enlist", &(format!("{hub}/hub"), anew)).await
+    /// Lets every hub's escrow use the mandate, and none but those and the `others`. Returns false if the ledger is too old to
+    /// shut any out.
+    pub async fn confine_mandate(&self, others: &[String]) -> Result<bool> {
+        let hubs = addresses(self.hubs, "escrow");
+        let all = BTreeSet::from_iter(hubs.iter().chain(others));
+        match self.client.call::<()>(self.ledger, "confine_mandate", &(self.mandate, all)).await {
+            Err(error) if error.code == Code::NoSuchMethod => {
+                self.client.call::<()>(self.ledger, "share_mandate", &(self.mandate, hubs)).await?;
+                Ok(false)
+            }
+            confined => Ok(confined.map(|()| true)?),
+        }
+    }
+
+    /// It changes nothing at a hub that has the bank already, and fails at one that has it no longer, or not as `name`.
+    pub async fn enlist(&self, hub: KernelId, users: &[String], name: Option<&str>) -> Result<(), Error> {
+        let (anew, hub) = (!users.contains(&format!("{hub}/escrow")), format!("{hub}/hub"));
+        match self.client.call(self.bank, "enlist", &(&hub, anew, name)).await {
+            // A bank that has yet to be upgraded takes no name.
+            Err(error) if error.code == Code::BadArguments => {
+                self.client.call(self.bank, "enlist", &(hub, anew)).await
+            }
+            enlisted => enlisted,
+        }
     }
 
     pub async fn send_through(&self, hub: KernelId) -> Result<(), Error> {
@@ -56,35 +81,83 @@ impl Part<'_> {
         };
         let (client, hubs, own) = (&self.client.clone(), &file.hub_kernels(), file.hub_of(entry));
         let seat = Seat { client, ledger, bank, mandate: entry.mandate(), hubs };
-        let (users, escrows) = (seat.share_mandate().await?, addresses(hubs, "escrow"));
-        for user in users.iter().filter(|it| !escrows.contains(it)) {
-            self.wait(format!(
-                "{user} is no hub's escrow in the file, and can use the mandate `{}`; call the ledger's `revoke_mandate` \
-                 and `renew_mandate`, then apply again.",
-                seat.mandate
-            ));
-        }
+        self.confine_mandate(&seat).await?;
+        let users = seat.users().await?;
         // The others may be dead, so they hold up no move.
-        self.enlist(&seat, &[own], &users).await?;
-        if self.given.enlisted.contains(&own) {
+        if self.enlist(&seat, entry, &[own], &users, false).await? {
             self.send_through(&seat, own).await?;
         }
-        self.enlist(&seat, &Vec::from_iter(hubs.iter().copied().filter(|it| *it != own)), &users).await
+        let others = Vec::from_iter(hubs.iter().copied().filter(|it| *it != own));
+        self.enlist(&seat, entry, &others, &users, true).await.map(drop)
     }
 
-    async fn enlist(&mut self, seat: &Seat<'_>, hubs: &[KernelId], users: &[String]) -> Result<()> {
-        self.given.enlisted.retain(|hub| users.contains(&format!("{hub}/escrow")) || !hubs.contains(hub));
-        let item = |hub: KernelId| format!("enlisting at {}", self.operator.name(hub));
-        let due = hubs.iter().filter(|hub| !self.given.enlisted.contains(hub)).map(|&hub| (hub, item(hub)));
-        let due = Vec::from_iter(due.filter(|(_, item)| !self.failed.contains(item)));
-        let answers = join_all(due.iter().map(|(hub, _)| seat.enlist(*hub, users))).await;
-        for ((hub, item), answer) in due.into_iter().zip(answers) {
-            if self.is_done(&item, "apply the file there", answer)? {
-                self.given.enlisted.insert(hub);
-                self.report.changed.push(format!("Enlisted at {}.", self.operator.name(hub)));
+    /// A kernel that one of the file's references gives it to may go on using it.
+    async fn confine_mandate(&mut self, seat: &Seat<'_>) -> Result<()> {
+        let gives_it = |it: &Reference| {
+            (&it.vat[..], it.method.as_deref()) == ("ledger", Some("mandate"))
+                && json!(it.args)[0] == seat.mandate
+        };
+        let takers =
+            self.wanted.references.values().filter(|it| gives_it(it.0)).flat_map(|it| it.1.iter().copied());
+        let (takers, hubs) = (Vec::from_iter(takers), addresses(seat.hubs, "escrow"));
+        let (mut others, mut ended) = (addresses(&takers, "escrow"), Vec::new());
+        for user in BTreeSet::from_iter(seat.users().await?).into_iter().filter(|it| !hubs.contains(it)) {
+            let stray =
+                format!("{user} is no hub's escrow in the file, and can use the mandate `{}`", seat.mandate);
+            let is_taker = takers.iter().any(|it| user.starts_with(&format!("{it}/")));
+            match is_taker || !self.confirm(&format!("{stray}. The file ends that")) {
+                true => others.push(user),
+                false => ended.push(format!("Ended the use of the mandate by {user}.")),
             }
         }
-        self.given.save(self.operator).await
+        match seat.confine_mandate(&others).await? {
+            true => self.report.changed.extend(ended),
+            false => self.wait(
+                "the vat ledger cannot keep its mandate to the file's hubs; see `vatkeep vat upgrade`."
+                    .into(),
+            ),
+        }
+        Ok(())
+    }
+
+    /// Asks each hub anew, and returns whether all have the bank. If they `may_be_away`, one that had it need not answer.
+    async fn enlist(
+        &mut self,
+        seat: &Seat<'_>,
+        entry: &scheme::Bank,
+        hubs: &[KernelId],
+        users: &[String],
+        may_be_away: bool,
+    ) -> Result<bool> {
+        self.given.enlisted.retain(|hub| users.contains(&format!("{hub}/escrow")) || !hubs.contains(hub));
+        let due = hubs.iter().map(|&hub| (hub, format!("enlisting at {}", self.operator.name(hub))));
+        let due = Vec::from_iter(due.filter(|(_, item)| !self.failed.contains(item)));
+        let ask = async |&(hub, _): &(KernelId, String)| {
+            let enlisting = seat.enlist(hub, users, Some(entry.name()));
+            if !may_be_away || !self.given.enlisted.contains(&hub) {
+                return Some(enlisting.await);
+            }
+            let is_refusal = |error: &Error| error.code == Code::Threw && json!(error.data)["repeat"] != true;
+            timeout(LOOKING, enlisting).await.ok().filter(|it| it.as_ref().err().is_none_or(is_refusal))
+        };
+        let (answers, mut count) = (join_all(due.iter().map(ask)).await, 0);
+        for ((hub, item), answer) in due.into_iter().zip(answers) {
+            let name = self.operator.name(hub);
+            let Some(answer) = answer else {
+                self.report
+                    .unchecked
+                    .insert(format!("{name} is away, so it cannot be checked that it still has this bank."));
+                self.failed.insert(item);
+                continue;
+            };
+            if self.is_done(&item, "apply the file there", answer)? {
+                count += 1;
+                self.report
+                    .changed
+                    .extend(self.given.enlisted.insert(hub).then(|| format!("Enlisted at {name}.")));
+            }
+        }
+        self.given.save(self.operator).await.map(|()| count == hubs.len())
     }
 
     async fn send_through(&mut self, seat: &Seat<'_>, hub: KernelId) -> Result<()> {

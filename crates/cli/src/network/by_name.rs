@@ -44,6 +44,10 @@ impl Part<'_> {
     pub async fn open_by_name(&mut self, vat: &Vat, pass: Pass) {
         for setting in settings(vat) {
             let label = format!("{}.{}", vat.name, setting.setter);
+            // A hub that is alone cannot know whom the others have expelled.
+            if setting.setter == "admit_members" && is_open(&setting.wanted) && !self.is_linked {
+                continue;
+            }
             if is_open(&setting.wanted) || self.given.settings.contains(&label) {
                 self.attempt(label.clone(), async |part| part.set(&vat.name, label, setting, pass).await)
                     .await;

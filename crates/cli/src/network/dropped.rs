@@ -16,12 +16,17 @@ use vatkeep_wire::KernelId;
 use super::file::{NetworkFile, Reference, Vat};
 use super::given::{self, Gift};
 use super::part::Part;
+use super::scheme::MANDATE_REFERENCE;
 
 /// What the file gives at one kernel.
 pub struct Wanted<'a> {
     pub vats: BTreeMap<&'a String, &'a Vat>,
     /// With their takers.
     pub references: BTreeMap<&'a String, (&'a Reference, BTreeSet<KernelId>)>,
+    /// At a hub, the names of its banks.
+    pub banks: BTreeSet<&'a String>,
+    /// At a bank, its mandate's name and the hubs that it is for.
+    hubs: Option<(&'a str, Vec<KernelId>)>,
 }
 
 impl<'a> Wanted<'a> {
@@ -32,6 +37,8 @@ impl<'a> Wanted<'a> {
         Self {
             vats: file.vats.iter().filter(|it| it.kernel == kernel).map(|it| (&it.name, it)).collect(),
             references: references.map(|it| (&it.name, (it, takers(&it.to)))).collect(),
+            banks: file.banks.iter().filter(|_| file.has_hub_at(kernel)).map(|it| it.name()).collect(),
+            hubs: file.bank_at(kernel).map(|it| (it.mandate(), file.hub_kernels())),
         }
     }
 }
@@ -48,6 +55,7 @@ struct Revocation {
     object: u64,
     gift: Gift,
     root: Ref,
+    method: &'static str,
     what: String,
     /// What to say if the vat leaves it in force.
     declined: String,
@@ -114,11 +122,20 @@ impl Part<'_> {
         for (object, gift) in self.given.gifts.clone() {
             let names = names.get(&object).map_or(&[][..], Vec::as_slice);
             let takers = Vec::from_iter(names.iter().filter_map(|name| wanted.references.get(name)));
-            let is_dropped = |id: &&KernelId| !takers.iter().any(|(_, to)| to.contains(id));
+            let hubs = wanted.hubs.as_ref().filter(|_| names.iter().any(|it| it == MANDATE_REFERENCE));
+            let is_dropped = |id: &&KernelId| {
+                !takers.iter().any(|(_, to)| to.contains(id))
+                    && hubs.is_none_or(|(_, hubs)| !hubs.contains(id))
+            };
             let dropped = Vec::from_iter(gift.to.iter().filter(is_dropped).map(|id| self.operator.name(*id)));
             let label = &gift.reference;
             let what = match (takers.is_empty(), wanted.references.contains_key(label)) {
-                (true, _) if pass == Pass::First && self.may_be_renamed(&gift) => continue,
+                (true, _)
+                    if pass == Pass::First
+                        && (self.may_be_renamed(&gift) || self.may_be_hubs_mandate(&gift)) =>
+                {
+                    continue;
+                }
                 (true, true) if pass == Pass::First && self.is_being_made(label).await? => continue,
                 (true, false) => format!("{label} has left the file"),
                 (true, true) => format!("the file no longer gives what {label} was before"),
@@ -140,7 +157,7 @@ impl Part<'_> {
         // Each takes effect before its answer comes, which may wait for a directory.
         let client = self.client.clone();
         let revoke =
-            async |it: &Revocation| client.call::<IgnoredAny>(it.root, "revoke_given", &(it.gift.url,)).await;
+            async |it: &Revocation| client.call::<IgnoredAny>(it.root, it.method, &(it.gift.url,)).await;
         let answers = join_all(revocations.iter().map(revoke)).await;
         for (revocation, answer) in revocations.into_iter().zip(answers) {
             self.end_revocation(revocation, answer.err()).await?;
@@ -190,6 +207,38 @@ impl Part<'_> {
                     None => gift.vat.as_ref() == Some(&reference.vat),
                 }
         })
+    }
+
+    /// Whether it is the mandate that the file's `[[bank]]` goes on giving, to the same hubs.
+    fn may_be_hubs_mandate(&self, gift: &Gift) -> bool {
+        let (Some((mandate, hubs)), Some(call)) = (&self.wanted.hubs, self.given.calls.get(&gift.reference))
+        else {
+            return false;
+        };
+        (&call.vat[..], call.method.as_deref()) == ("ledger", Some("mandate"))
+            && call.args[0] == *mandate
+            && gift.to.iter().all(|it| hubs.contains(it))
+    }
+
+    /// Whether it is the teller of a connection that one of the file's banks needs. `revoke_given` would end that too.
+    async fn connects_a_bank(&self, gift: &Gift, root: Ref) -> Result<bool> {
+        if gift.vat.as_deref() != Some("escrow") {
+            return Ok(false);
+        }
+        // The last call is this one's, unless the file has gone on to another.
+        let call = self
+            .given
+            .calls
+            .get(&gift.reference)
+            .filter(|_| !self.wanted.references.contains_key(&gift.reference));
+        for name in self.wanted.banks.iter().filter(|name| call.is_none_or(|it| it.args[0] == ***name)) {
+            match self.client.read(root, "outlasts_connect", &json!([gift.url, name, null])).await {
+                Ok(false) => {}
+                Err(error) if error.code == Code::NoSuchMethod => break,
+                answer => return Ok(answer?),
+            }
+        }
+        Ok(false)
     }
 
     /// What is in force in the place of a broken object, with a pinned URL.
@@ -284,6 +333,8 @@ impl Part<'_> {
         {
             return Ok(None);
         }
+        let root = self.operator.admin.root(name).await?;
+        let method = if self.connects_a_bank(&gift, root).await? { "revoke_teller" } else { "revoke_given" };
         // First, since an origin whose object has been revoked is never renewed.
         let mut origins = Vec::new();
         for name in names.iter().filter(|_| !was_broken) {
@@ -292,8 +343,7 @@ impl Part<'_> {
             given::set_origin(self.operator, name, cleared).await?;
             origins.push((name.clone(), origin));
         }
-        let root = self.operator.admin.root(name).await?;
-        Ok(Some(Revocation { object, gift, root, what, declined, was_broken, origins }))
+        Ok(Some(Revocation { object, gift, root, method, what, declined, was_broken, origins }))
     }
 
     async fn end_revocation(&mut self, revocation: Revocation, error: Option<Error>) -> Result<()> {

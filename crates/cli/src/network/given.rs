@@ -42,6 +42,9 @@ pub struct Given {
     /// The banks that a file has given this kernel's hub, and whether the last still did.
     #[serde(default)]
     pub admitted: BTreeMap<String, bool>,
+    /// The incarnation in which `apply` expelled each bank that it has not admitted since.
+    #[serde(default)]
+    pub expelled: BTreeMap<String, Incarnation>,
     /// The hubs that have connected this kernel's bank.
     #[serde(default)]
     pub enlisted: BTreeSet<KernelId>,

@@ -4,24 +4,49 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
+use serde::Deserialize;
 use serde::de::IgnoredAny;
-use vatkeep_client::{Error, Ref};
+use vatkeep_client::{Code, Error, Ref};
 
+use super::dropped::Pass;
 use super::file::NetworkFile;
 use super::part::Part;
 use super::scheme::addresses;
 use crate::output::count;
-use crate::paging::vat_rows;
 
 /// Each call waits for the directory.
 const AT_ONCE: usize = 100;
 const MOST_NAMED: usize = 5;
 
-enum Change<'a> {
-    Admit(&'a String),
-    /// It has been expelled, and perhaps disconnected.
-    Readmit(&'a String),
-    Expel,
+/// As the hub's `admissions` says.
+#[derive(Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+enum Admission {
+    Admitted,
+    Absent,
+    Expelled,
+    Taken(String),
+    Refused(String),
+}
+
+/// A bank of the file, as the hub and its escrow have it.
+struct Standing {
+    name: String,
+    bank: String,
+    admission: Admission,
+    is_disconnected: bool,
+}
+
+impl Standing {
+    /// What the file would undo, if anything.
+    fn act(&self) -> Option<String> {
+        let name = &self.name;
+        match &self.admission {
+            Admission::Taken(other) => Some(format!("has given {name} to {other}")),
+            Admission::Expelled => Some(format!("has expelled {name}")),
+            _ => self.is_disconnected.then(|| format!("has disconnected {name}")),
+        }
+    }
 }
 
 fn listed(names: &[&str]) -> String {
@@ -39,72 +64,126 @@ impl Part<'_> {
         let hubs = addresses(&file.hub_kernels(), "hub");
         if self.client.read::<Vec<String>>(hub, "hubs", &()).await? != hubs {
             let linked = self.client.call(hub, "link", &(&hubs,)).await;
-            if self.is_done("linking the hubs", "apply the file at each other hub", linked)? {
-                self.report.changed.push(format!("Linked {}.", count(hubs.len() as u64, "hub")));
+            if !self.is_done("linking the hubs", "apply the file at each other hub", linked)? {
+                return Ok(());
             }
+            self.report.changed.push(format!("Linked {}.", count(hubs.len() as u64, "hub")));
         }
+        self.is_linked = true;
+        self.open_by_name(self.wanted.vats[&"hub".to_owned()], Pass::Later).await;
         Ok(())
     }
 
+    async fn standings(&self, file: &NetworkFile, hub: Ref, escrow: Ref) -> Result<Vec<Standing>, Error> {
+        let banks =
+            file.banks.iter().map(|it| (it.name().clone(), format!("{}/bank", file.members[&it.kernel])));
+        let mut standings = Vec::new();
+        for banks in Vec::from_iter(BTreeMap::from_iter(banks)).chunks(AT_ONCE) {
+            let names = Vec::from_iter(banks.iter().map(|it| &it.0));
+            let admissions: Vec<Admission> = self.client.read(hub, "admissions", &(banks,)).await?;
+            let disconnected: Vec<bool> = self.client.read(escrow, "disconnected", &(names,)).await?;
+            let all = banks.iter().cloned().zip(admissions).zip(disconnected);
+            standings.extend(all.map(|(((name, bank), admission), is_disconnected)| Standing {
+                name,
+                bank,
+                admission,
+                is_disconnected,
+            }));
+        }
+        Ok(standings)
+    }
+
+    /// If the hub would refuse one of the file's banks, no member changes.
     async fn admit(&mut self, file: &NetworkFile, hub: Ref, escrow: Ref) -> Result<()> {
-        let members = vat_rows(&self.client, hub, "members").await?.into_iter().map(serde_json::from_value);
-        let members: BTreeMap<String, String> =
-            members.collect::<Result<Vec<(_, _)>, _>>()?.into_iter().collect();
-        let wanted = file.banks.iter().map(|it| (it.name(), format!("{}/bank", file.members[&it.kernel])));
-        let (wanted, mut changes) = (BTreeMap::from_iter(wanted), Vec::new());
+        let standings = match self.standings(file, hub, escrow).await {
+            Err(error) if error.code == Code::NoSuchMethod => {
+                self.wait(
+                    "the vats escrow and hub cannot say how their banks stand; see `vatkeep vat upgrade`."
+                        .into(),
+                );
+                return Ok(());
+            }
+            standings => standings?,
+        };
+        let mut is_refused = false;
+        for Standing { name, admission, .. } in &standings {
+            if let Admission::Refused(why) = admission {
+                self.wait(format!(
+                    "the hub cannot admit {name}, since {why}; put the file right. No member was changed."
+                ));
+                is_refused = true;
+            }
+        }
+        if is_refused {
+            return Ok(());
+        }
+        let incarnation = self.operator.admin.status().await?.incarnation;
+
+        let mut leaving = Vec::new();
         for (name, is_admitted) in self.given.admitted.clone() {
-            let consequence = format!("the bank {name} has left the file. Expelling it ends its payments");
-            if is_admitted && !wanted.contains_key(&name) {
+            if is_admitted && !self.wanted.banks.contains(&name) {
                 if self.apply.keep.contains(&name) {
                     self.given.admitted.remove(&name);
-                } else if self.confirm(&consequence) {
-                    changes.push((name, Change::Expel));
+                } else if self
+                    .confirm(&format!("the bank {name} has left the file. Expelling it ends its payments"))
+                {
+                    leaving.push(name);
                 }
             }
         }
-        for (&name, address) in &wanted {
-            let (change, by_hand) = match (members.get(name), self.given.admitted.get(name)) {
-                (_, Some(false)) => (Change::Readmit(address), None),
-                (Some(admitted), _) if admitted == address => {
-                    self.given.admitted.insert(name.clone(), true);
-                    continue;
-                }
-                (Some(other), _) => (Change::Admit(address), Some(format!("has given {name} to {other}"))),
-                (None, Some(true)) => (Change::Readmit(address), Some(format!("has expelled {name}"))),
-                (None, None) => (Change::Admit(address), None),
-            };
-            if by_hand.is_none_or(|it| self.confirm(&format!("the hub {it}, and the file undoes that"))) {
-                changes.push((name.clone(), change));
+        let mut coming = Vec::new();
+        for it in standings {
+            // A restore takes this list back, and not what the hub has been told since.
+            let is_own_act = self.given.expelled.get(&it.name) == Some(&incarnation)
+                && it.admission == Admission::Expelled;
+            if is_own_act
+                || it
+                    .act()
+                    .is_none_or(|act| self.confirm(&format!("the hub {act}, and the file undoes that")))
+            {
+                self.given.admitted.insert(it.name.clone(), true);
+                coming.extend((it.admission != Admission::Admitted || it.is_disconnected).then_some(it));
             }
-        }
-
-        let client = &self.client.clone();
-        let make = async |(name, change): (String, Change<'_>)| {
-            let made = async {
-                match change {
-                    Change::Admit(address) => client.call(hub, "admit", &(&name, address)).await,
-                    Change::Readmit(address) => {
-                        let ledger = address.replace("/bank", "/ledger");
-                        client.call::<()>(escrow, "connect_at", &(&name, ledger)).await?;
-                        client.call(hub, "admit", &(&name, address)).await
-                    }
-                    Change::Expel => {
-                        client.call::<()>(hub, "expel", &(&name,)).await?;
-                        client.call::<IgnoredAny>(escrow, "disconnect", &(&name,)).await.map(drop)
-                    }
-                }
-            };
-            let made: Result<(), Error> = made.await;
-            (name, !matches!(change, Change::Expel), made)
-        };
-        let answers: Vec<_> = stream::iter(changes).map(make).buffered(AT_ONCE).collect().await;
-        for (verb, is_admission) in [("Expelled", false), ("Admitted", true)] {
-            let made = answers.iter().filter(|(_, its, made)| *its == is_admission && made.is_ok());
-            let names = Vec::from_iter(made.map(|(name, ..)| &name[..]));
-            self.given.admitted.extend(names.iter().map(|name| (name.to_string(), is_admission)));
-            self.report.changed.extend((!names.is_empty()).then(|| format!("{verb} {}.", listed(&names))));
         }
         self.given.save(self.operator).await?;
-        Ok(answers.into_iter().try_for_each(|(.., made)| made)?)
+
+        let client = &self.client.clone();
+        let expel = async |name: &String| {
+            client.call::<()>(hub, "expel", &(name,)).await?;
+            client.call::<IgnoredAny>(escrow, "disconnect", &(name,)).await.map(drop)
+        };
+        let (expelled, failure) = self.change_all("Expelled", &leaving, |it| it, expel).await;
+        for name in expelled {
+            self.given.admitted.insert(name.clone(), false);
+            self.given.expelled.insert(name.clone(), incarnation);
+        }
+        let admit = async |Standing { name, bank, is_disconnected, .. }: &Standing| {
+            if *is_disconnected {
+                client.call::<()>(escrow, "connect_at", &(name, bank.replace("/bank", "/ledger"))).await?;
+            }
+            client.call(hub, "admit", &(name, bank)).await
+        };
+        let (admitted, other) = self.change_all("Admitted", &coming, |it| &it.name, admit).await;
+        admitted.into_iter().for_each(|name| _ = self.given.expelled.remove(name));
+        self.given.save(self.operator).await?;
+        let remedy = "apply the file at each bank that has come back";
+        self.is_done("admitting banks", remedy, other.map_or(Ok(()), Err))?;
+        Ok(failure.map_or(Ok(()), Err)?)
+    }
+
+    /// Returns the names of those for which it has worked, and the first failure.
+    async fn change_all<'b, T>(
+        &mut self,
+        verb: &str,
+        banks: &'b [T],
+        name_of: impl Fn(&T) -> &String,
+        change: impl AsyncFn(&T) -> Result<(), Error>,
+    ) -> (Vec<&'b String>, Option<Error>) {
+        let answers: Vec<_> = stream::iter(banks).map(|it| change(it)).buffered(AT_ONCE).collect().await;
+        let names =
+            Vec::from_iter(banks.iter().zip(&answers).filter(|it| it.1.is_ok()).map(|it| name_of(it.0)));
+        let shown = Vec::from_iter(names.iter().map(|it| &it[..]));
+        self.report.changed.extend((!names.is_empty()).then(|| format!("{verb} {}.", listed(&shown))));
+        (names, answers.into_iter().find_map(Result::err))
     }
 }

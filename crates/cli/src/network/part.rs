@@ -39,6 +39,8 @@ pub struct Part<'a> {
     /// The references that have been made again for their drift.
     pub mended: BTreeSet<&'a str>,
     pub failed: BTreeSet<String>,
+    /// Whether the kernel's hub is known to have the file's other hubs.
+    pub is_linked: bool,
 }
 
 impl<'a> Part<'a> {
@@ -65,6 +67,7 @@ impl<'a> Part<'a> {
             lost: BTreeMap::new(),
             mended: BTreeSet::new(),
             failed: BTreeSet::new(),
+            is_linked: false,
         })
     }
 

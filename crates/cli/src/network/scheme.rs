@@ -71,11 +71,15 @@ impl NetworkFile {
             self.check_member(&bank.kernel, key("kernel"))?;
             require(kernels.insert(&bank.kernel), key("kernel"), "this kernel has another bank")?;
             let named = || key(if bank.name.is_some() { "name" } else { "kernel" });
-            let is_plain = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(['@', '~']);
+            let is_plain = (1..=MAX_NAME_BYTES).contains(&name.len())
+                && !name.contains(['@', '~'])
+                && name.trim() == name;
             require(
                 is_plain,
                 named(),
-                format!("a bank's `name` has 1 to {MAX_NAME_BYTES} bytes, and no @ or ~"),
+                format!(
+                    "a bank's `name` has 1 to {MAX_NAME_BYTES} bytes, no @ or ~, and no space at either end"
+                ),
             )?;
             require(names.insert(name), named(), "another bank has this name")?;
             match &bank.hub {
