@@ -2,7 +2,8 @@
  * Bounds in time what a stream has written and its kernel has not read.
  *
  * One ping at a time, the *mark*, follows the requests. While it is late, new requests are held. They then go
- * in portions, each with a mark behind it, that grow or shrink to what the kernel reads in time.
+ * in portions, each with a mark behind it, that grow or shrink to what the kernel reads in time. The first mark
+ * goes ahead of every request, so that no queue is taken for distance.
  *
  * Only a standing delay sheds a held request. Each mark that comes back adds its delay to their waits, but no
  * more than `LATE_MS`. So a stall, a failover or one long request counts for little, and distance for nothing.
@@ -31,6 +32,7 @@ export class Holding {
   /** Writes a request, unless it must wait. */
   offer(id: number, fields: string): void {
     if (this.#portion === undefined) {
+      if (this.#fastestMs === undefined && this.#markedAt === undefined) this.#mark();
       this.#hasUnmarked = true;
       this.write(id, fields);
     } else {

@@ -217,7 +217,7 @@ impl State {
                 format!("a request may take {MAX_REQUEST_BYTES} bytes of JSON"),
             ));
         }
-        self.holding.offer(self.last_id, &mut self.unsent, start);
+        self.holding.offer(self.last_id, &mut self.unsent, start, Instant::now);
         Ok(self.last_id)
     }
 

@@ -1,7 +1,8 @@
 //! Bounds in time what a stream has written and its kernel has not read.
 //!
 //! One ping at a time, the *mark*, follows the requests. While it is late, new requests are held. They then go in
-//! portions, each with a mark behind it, that grow or shrink to what the kernel reads in time.
+//! portions, each with a mark behind it, that grow or shrink to what the kernel reads in time. The first mark goes ahead of
+//! every request, so that no queue is taken for distance.
 //!
 //! Only a standing delay sheds a held request. Each mark that comes back adds its delay to their waits, but no more than
 //! [`LATE`]. So a stall, a failover or one long request counts for little, however long it takes, and distance for nothing.
@@ -40,12 +41,16 @@ struct Held {
 
 impl Holding {
     /// A request's line is in `unsent` from `start` on. Takes it back if it must wait.
-    pub fn offer(&mut self, id: u64, unsent: &mut Vec<u8>, start: usize) {
+    pub fn offer(&mut self, id: u64, unsent: &mut Vec<u8>, start: usize, now: impl FnOnce() -> Instant) {
         if self.portion_bytes.is_some() {
             self.held.insert(id, Held { line: unsent.split_off(start), since: self.delayed });
-        } else {
-            self.has_unmarked = true;
+            return;
         }
+        if self.fastest.is_none() && self.marked_at.is_none() {
+            self.mark(now(), unsent);
+            unsent[start..].rotate_right(MARK.len());
+        }
+        self.has_unmarked = true;
     }
 
     /// Returns whether the request was held, and so will never be written.
@@ -114,17 +119,17 @@ mod tests {
                 let start = unsent.len();
                 unsent.resize(start + LINE_BYTES, b' ');
                 id += 1;
-                holding.offer(id, &mut unsent, start);
+                holding.offer(id, &mut unsent, start, || now);
             }
             if back_at.take_if(|at| *at <= ms).is_some() {
                 shed += holding.release(now, &mut unsent).len();
             } else if ms % 100 == 0 {
                 holding.tick(now, &mut unsent);
             }
-            unread += unsent.len();
-            if std::mem::take(&mut unsent).ends_with(MARK) {
-                before_mark = Some(unread);
+            if let Some(at) = memchr::memmem::find(&unsent, MARK) {
+                before_mark = Some(unread + at + MARK.len());
             }
+            unread += std::mem::take(&mut unsent).len();
             unread = unread.saturating_sub(reads(ms));
             before_mark = before_mark.map(|bytes: usize| bytes.saturating_sub(reads(ms)));
             if before_mark.take_if(|bytes| *bytes == 0).is_some() {
@@ -144,6 +149,27 @@ mod tests {
             assert!((70_000..85_000).contains(&shed), "{shed} of 100,000 were shed");
             assert!(most_unread < 1000 * LINE_BYTES, "{most_unread}");
         }
+    }
+
+    #[test]
+    fn a_first_burst_is_not_taken_for_distance() {
+        let (mut holding, mut unsent, began) = (Holding::default(), Vec::new(), Instant::now());
+        let at = |ms| began + Duration::from_millis(ms);
+        let is_written = |holding: &mut Holding, unsent: &mut Vec<u8>, ms| {
+            let start = unsent.len();
+            unsent.push(b'\n');
+            holding.offer(ms, unsent, start, || at(ms));
+            !holding.withdraw(ms)
+        };
+        assert!(is_written(&mut holding, &mut unsent, 0));
+        assert_eq!(unsent, [MARK, b"\n"].concat());
+        holding.release(at(1), &mut unsent);
+        holding.tick(at(100), &mut unsent);
+        holding.release(at(1500), &mut unsent);
+        assert!(is_written(&mut holding, &mut unsent, 1501));
+        holding.tick(at(1600), &mut unsent);
+        holding.tick(at(1900), &mut unsent);
+        assert!(!is_written(&mut holding, &mut unsent, 1901));
     }
 
     #[test]

@@ -11,7 +11,8 @@ import java.util.function.BiConsumer;
  *
  * <p>One ping at a time, the mark, follows the requests. While it is late, new requests are held.
  * They then go in portions, each with a mark behind it, that grow or shrink to what the kernel
- * reads in time.
+ * reads in time. The first mark goes ahead of every request, so that no queue is taken for
+ * distance.
  *
  * <p>Only a standing delay sheds a held request. Each mark that comes back adds its delay to their
  * waits, but no more than LATE_MS. So a stall, a failover or one long request counts for little,
@@ -47,6 +48,9 @@ final class Holding {
   /** Writes a request, unless it must wait. */
   void offer(long id, byte[] request) {
     if (portionBytes == 0) {
+      if (fastestMs == null && markedAtMs == null) {
+        mark();
+      }
       hasUnmarked = true;
       write.accept(id, request);
     } else {
