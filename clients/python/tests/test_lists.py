@@ -1,13 +1,19 @@
 """Many calls at once."""
 
+import json
 import signal
+import subprocess
+import sys
+import threading
 from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
 from cluster import Cluster
 
-from vatkeep import Error, OutcomeUnknown, Ref, Refused, Rejected
+from vatkeep import Client, Error, OutcomeUnknown, Ref, Refused, Rejected
 from vatkeep.payments import Bank, Order
 
 
@@ -76,3 +82,49 @@ def test_calls_that_were_open_when_their_kernel_died_share_one_time_limit(tmp_pa
         assert not any(isinstance(it, Refused) for it in answers[:2900])
         assert isinstance(answers[-1], Refused)
         assert len(requests) < 500
+
+
+@contextmanager
+def full_port(first_effect: str | None) -> Iterator[str]:
+    """It refuses every call. Its stream gives that effect, or breaks once it has read a call."""
+
+    def refusal(effect: str) -> dict[str, object]:
+        return {"error": {"code": "QueueFull", "effect": effect, "message": "", "retry": True}}
+
+    class Port(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.wfile.write(b"HTTP/1.1 101 -\r\n\r\n")
+            number = json.loads(self.rfile.readline())["id"]
+            if first_effect:
+                self.wfile.write(json.dumps({"id": number, **refusal(first_effect)}).encode() + b"\n")
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            body = json.dumps(refusal("did_not_run")).encode()
+            self.wfile.write(b"HTTP/1.0 429 -\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Port) as port:
+        threading.Thread(target=port.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield f"127.0.0.1:{port.server_port}"
+        finally:
+            port.shutdown()
+
+
+@pytest.mark.parametrize("first_effect", [None, "in_doubt"])
+def test_a_call_whose_first_try_may_have_run_is_never_called_refused(first_effect: str | None) -> None:
+    with full_port(first_effect) as address, Client(address, timeout_s=0.5) as client:
+        [answer] = client.call_all(Ref("0" * 32), "pay", [()])
+    assert isinstance(answer, OutcomeUnknown)
+
+
+def test_a_list_gives_its_answers_after_the_main_thread_has_ended() -> None:
+    program = """
+import sys, threading, vatkeep
+def pay():
+    threading.main_thread().join()
+    print(len(vatkeep.Client(sys.argv[1], timeout_s=0.5).call_all(vatkeep.Ref("0" * 32), "pay", [()] * 3)))
+threading.Thread(target=pay).start()
+"""
+    with full_port(None) as address:
+        assert subprocess.check_output([sys.executable, "-c", program, address], text=True) == "3\n"

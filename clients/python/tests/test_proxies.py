@@ -1,12 +1,13 @@
 """What a proxy says for itself is never taken for a kernel's answer."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
-from vatkeep import Client, Ref
+from vatkeep import Client, Ref, _pace
 
 ERROR = '{"error": {"code": "Gone", "message": "", "retry": false, %s}}'
 
@@ -47,3 +48,22 @@ def test_a_call_is_repeated_under_its_key(page: tuple[int, str]) -> None:
         finally:
             proxy.shutdown()
     assert keys == [keys[0]] * 2
+
+
+def test_a_request_that_a_proxy_turns_away_at_once_holds_up_no_other(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = [0.0]
+    monkeypatch.setattr("time.monotonic", lambda: now[0])
+
+    def is_another_let_by_after(try_s: float) -> bool:
+        holding = _pace.Holding()
+        for _ in range(3):
+            began = now[0]
+            holding.time_try(began, 0, 60)
+            now[0] += try_s
+            holding.note_break(began)
+            now[0] += 1
+        with ThreadPoolExecutor(1) as other:
+            return other.submit(holding.await_turn, now[0], lambda _: None).result()
+
+    assert is_another_let_by_after(0.01)
+    assert not is_another_let_by_after(5)

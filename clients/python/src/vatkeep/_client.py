@@ -10,7 +10,6 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from enum import Enum
 from typing import Any, Final
 from urllib.parse import quote, urlencode
@@ -19,7 +18,7 @@ from ._ages import Doubts, new_key
 from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
 from ._pace import Holding, Room
 from ._stream import PORTION_BYTES, try_all
-from ._threads import PerProcess
+from ._threads import PerProcess, for_each
 from ._transport import LARGE_BODY_S, SMALL_BODY_BYTES, Transport
 from ._values import REFS_PATH, Ref, dumps
 
@@ -115,6 +114,7 @@ class Client:
         results: list[Any] = []
         tried: dict[int, tuple[str, bytes]] = {}
         long: list[int] = []
+        failed: dict[int, bool] = {}
         heard, is_late = 0.0, False
         parent = self._traceparent() if self._traceparent else None
         head = dumps({"op": "call", "ref": target.token, "method": method, "traceparent": parent})[:-1]
@@ -138,7 +138,12 @@ class Client:
             if is_late:
                 results[number] = _unanswered("TimedOut", why, key, was_sent)
                 return
-            call = {"method": method, "body": body, "is_given": was_sent}
+            call = {
+                "method": method,
+                "body": body,
+                "is_given": was_sent,
+                "doubted": failed.get(number, False),
+            }
             try:
                 results[number] = self._request("POST", target, key=key, wait=True, **call)
             except Error as error:
@@ -150,24 +155,17 @@ class Client:
 
         unsent = lines()
         why = f"no call of its list had an outcome within {self.timeout_s} s"
-        with ThreadPoolExecutor(_REPEATS_AT_ONCE) as threads:
-            while True:
-                with self._transport.own_link() as link:
-                    failed = try_all(link, unsent, results)
-                if not failed and not long:
-                    return results
-                heard, is_late = time.monotonic(), False
-                list(threads.map(repeat, [*failed, *long]))
-                if (
-                    is_late
-                    and failed
-                    and all(isinstance(results[it], Refused | OutcomeUnknown) for it in failed)
-                ):
-                    list(unsent)
-                    return [
-                        _unanswered("TimedOut", why, None, False) if it is PENDING else it for it in results
-                    ]
-                long.clear()
+        while True:
+            with self._transport.own_link() as link:
+                failed = try_all(link, unsent, results)
+            if not failed and not long:
+                return results
+            heard, is_late = time.monotonic(), False
+            for_each(repeat, [*failed, *long], _REPEATS_AT_ONCE)
+            if is_late and failed and all(isinstance(results[it], Refused | OutcomeUnknown) for it in failed):
+                list(unsent)
+                return [_unanswered("TimedOut", why, None, False) if it is PENDING else it for it in results]
+            long.clear()
 
     def read(self, target: Ref, method: str, /, *args: object) -> Any:
         """Calls a method that changes nothing, with no key, so that the kernel stores nothing for it.
@@ -213,7 +211,9 @@ class Client:
         body: bytes | None = None,
         is_given: bool = False,
         is_aged: bool = False,
+        doubted: bool = False,
     ) -> Any:
+        """It is `doubted` from the start if an earlier try may have run, or may yet."""
         if len(body or b"") > _MAX_REQUEST_BYTES:
             raise _unanswered(
                 "TooLarge", f"a request may take {_MAX_REQUEST_BYTES} bytes of JSON", key, is_given
@@ -226,8 +226,8 @@ class Client:
         parent = self._traceparent() if self._traceparent and verb == "POST" else None
         # The kernel ignores one that is malformed, and HTTP could not carry it.
         parent = parent if parent and parent.isascii() and parent.isprintable() else None
-        doubted = verb == "GET"
-        may_be_forgotten = may_be_repeat = may_be_lost = False
+        may_be_forgotten, may_be_repeat, may_be_lost = doubted, False, False
+        doubted |= verb == "GET"
         first = self._doubts.first_try(target.token, key) if key and is_given and is_aged else None
         holding = self._holding.get()
         backoff_s = _FIRST_BACKOFF_S
@@ -249,7 +249,9 @@ class Client:
                 first = began
                 if is_given:
                     self._doubts.note(target.token, key, first)
-            if answer.get("error", {}).get("code") != "Interrupted":
+            if answer.get("error", {}).get("code") == "Interrupted":
+                holding.note_break(began)
+            else:
                 holding.note_answer(began)
             if time.monotonic() - began >= allowed_s:
                 overrun_s *= 2

@@ -71,6 +71,12 @@ class Holding:
         if (mark := self._mark) and began >= mark.began:
             self._mark = None
 
+    def note_break(self, began: float) -> None:
+        """A try ended with no answer of the kernel's. If that came in time, nothing shows it to be behind."""
+        is_in_time = time.monotonic() - began <= (self._fastest_s or 0) + _LATE_S
+        if is_in_time and (mark := self._mark) and mark.thread == threading.get_ident():
+            self._mark = None
+
     def note_end(self) -> None:
         if (mark := self._mark) and mark.thread == threading.get_ident():
             self._mark = mark._replace(void_at=0)

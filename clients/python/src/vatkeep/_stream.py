@@ -51,13 +51,14 @@ class _Stream:
             self._answers.close()
 
 
-def try_all(link: _Link, lines: Iterator[tuple[int, bytes]], results: list[Any]) -> list[int]:
-    """Sends numbered lines, and keeps each result at its number. Returns the numbers that got none.
+def try_all(link: _Link, lines: Iterator[tuple[int, bytes]], results: list[Any]) -> dict[int, bool]:
+    """Sends numbered lines, and keeps each result at its number.
 
+    Returns the numbers that got none, and whether each may have run.
     It takes no more lines once a call has been turned away, or the stream has failed.
     """
     unanswered: set[int] = set()
-    failed: list[int] = []
+    failed: dict[int, bool] = {}
 
     def portion() -> bytes:
         taken = bytearray()
@@ -71,9 +72,11 @@ def try_all(link: _Link, lines: Iterator[tuple[int, bytes]], results: list[Any])
     # These are given back even if no stream can be opened.
     unsent = portion()
     if not unsent:
-        return []
+        return {}
+    has_sent = False
     with closing(_Stream(link)) as stream, suppress(_Failed):
         stream.open()
+        has_sent = True
         stream.send(unsent)
         may_send = True
         while unanswered:
@@ -83,10 +86,10 @@ def try_all(link: _Link, lines: Iterator[tuple[int, bytes]], results: list[Any])
             match stream.read():
                 case {"id": int(number), "result": result} if number in unanswered:
                     results[number] = result
-                case {"id": int(number), "error": {"retry": bool(retry)}} if number in unanswered:
+                case {"id": int(number), "error": {"retry": bool(retry)} as error} if number in unanswered:
                     may_send &= not retry
-                    failed.append(number)
+                    failed[number] = error.get("effect") != "did_not_run"
                 case _:
                     break
             unanswered.remove(number)
-    return [*failed, *unanswered]
+    return failed | dict.fromkeys(unanswered, has_sent)

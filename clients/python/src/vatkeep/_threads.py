@@ -3,7 +3,8 @@
 import _thread
 import os
 import sys
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Generic, TypeVar
 
@@ -35,6 +36,44 @@ class Threading:
 
 def start(work: Callable[..., None], *args: object) -> int | None:
     return Threading().start(work, *args)
+
+
+def for_each(work: Callable[[T], None], items: Iterable[T], at_once: int) -> None:
+    """Works through the items side by side. The caller takes part, so this ends even if no thread starts."""
+    threading, left = Threading(), deque(items)
+    errors: list[BaseException] = []
+
+    def work_through() -> None:
+        while True:
+            try:
+                item = left.popleft()
+            except IndexError:
+                return
+            work(item)
+
+    def help_until_done(done: _thread.LockType) -> None:
+        try:
+            work_through()
+        except BaseException as error:
+            errors.append(error)
+            left.clear()
+        finally:
+            done.release()
+
+    ends = []
+    try:
+        for _ in range(min(at_once, len(left)) - 1):
+            done = threading.new_lock()
+            done.acquire()
+            if threading.start(help_until_done, done) is not None:
+                ends.append(done)
+        work_through()
+    finally:
+        left.clear()
+    for done in ends:
+        done.acquire()
+    if errors:
+        raise errors[0]
 
 
 class PerProcess(Generic[T]):
