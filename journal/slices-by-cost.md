@@ -1,0 +1,22 @@
+# Loops end by what they cost
+
+**Problem.** Twenty-three cases stopped a bank, a hub or an escrow, or refunded funded payments. Vats bounded their loops by rows, and the kernel bounds a crank by bytes, fuel and memory. Once tries shared rows, one look-up could read 100 KiB, and no caller had changed. Each earlier cure had made one page smaller, which moved the fault to another size.
+
+| Option | |
+|---|---|
+| Raise `crank_bytes` | It moves the fault, and lengthens every other vat's wait |
+| Count bytes in the SDK | It needs no new import. But a module sees neither its fuel nor its kernel's settings, and two of the cases run out of fuel. |
+| Charge a row once in each crank | The copy and the decoding remain, so fuel runs out instead |
+| **Ask the host** | One import, `percent_spent`. The kernel knows the bytes, and the sandbox adds fuel and memory. |
+
+`is_spent()` is true from a quarter on. The rest is for the last item, and for storing and sending what the slice has gathered.
+
+- **Fuel is earned by reading,** so used fuel over given fuel would end a plain scan after 170 KB. A crank is instead spent by what it has burnt beyond its earnings, or by its share of the most that it can ever earn.
+- **A trial** on the kernel's thread has less fuel, and is run again aside if that is too little. Slices go by the full amount, so they are as long wherever they run.
+- **Aside,** each question to the kernel is a trip between threads. The answer therefore rides on the last question, and lags by the 64 KiB that a walk reads ahead.
+
+`Map::shared` keeps a decoded row for the rest of its crank. Making every `get` do that would have copied or counted references for the many small rows that are read once.
+
+`World::with_small_limits` has a hundredth of the bytes, fuel and rows in a page, and 32 awaits, and fails on any trap. So a test of a second meets what took a national load.
+
+**Cost.** A module that asks needs a kernel of 0.8, so kernels are upgraded before their vats, as ever.
