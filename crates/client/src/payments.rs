@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// What a payer learns by a check of the name.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reveal {
     Name,

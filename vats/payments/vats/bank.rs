@@ -6,5 +6,5 @@ vatkeep_sdk::routine! {
         paid_rows, payroll_payers, look_up, without_details, evidence
     ],
     repeatable: [pay, pay_row, pay_rows, cancel, return_payment, request, accept, decline],
-    private: [set_aliases, remove_aliases, pay, pay_row, pay_rows, return_payment, request, payer],
+    private: [set_aliases, add_aliases, remove_aliases, pay, pay_row, pay_rows, return_payment, request, payer],
 }

@@ -4,14 +4,15 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, de::IntoDeserializer};
 use serde_json::json;
 use vatkeep_client::{
-    Client, Ref,
+    Client, Code, Ref,
     payments::{Alias, Bank, Reveal},
 };
+use vatkeep_spelling::{key, skeleton};
 
 use super::{
     Refusal,
@@ -29,6 +30,7 @@ const ROWS_PER_CALL: usize = 1000;
 const CALLS_AT_ONCE: usize = 8;
 /// No more is sent once so many rows have been refused, and no more are printed.
 const MOST_PROBLEMS: usize = 1000;
+const SPREADSHEET_ERRORS: [&str; 7] = ["#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
 
 #[derive(clap::Args)]
 pub struct Load {
@@ -52,6 +54,7 @@ struct Row {
     /// With none, the account must be open.
     balance: Option<i64>,
     alias: Option<Alias>,
+    has_reveal: bool,
 }
 
 impl Form for Accounts<'_> {
@@ -77,23 +80,24 @@ impl Form for Accounts<'_> {
         check_currency(currency, self.0)?;
         let balance = (!balance.is_empty()).then(|| self.0.parse_balance(balance)).transpose()?;
         let alias = (!alias.is_empty()).then(|| alias_of(account, alias, name, reveal)).transpose()?;
-        Ok(Row { account, balance, alias })
+        Ok(Row { account, balance, alias, has_reveal: !reveal.is_empty() })
     }
-}
-
-/// Case and spaces do not count.
-fn key_of(alias: &str) -> String {
-    String::from_iter(alias.split_whitespace()).to_lowercase()
 }
 
 fn alias_of(account: u64, alias: &str, name: &str, reveal: &str) -> Result<Alias> {
     ensure!(!name.is_empty(), "an alias needs its holder's `name`");
+    ensure!(!key(alias).is_empty(), "its alias has no character that shows");
     ensure!(
-        key_of(alias).len().max(name.len()) <= MAX_TEXT_BYTES,
+        key(alias).len().max(name.len()) <= MAX_TEXT_BYTES,
         "an alias or a name is at most {MAX_TEXT_BYTES} bytes"
     );
     let is_rounded = alias.to_uppercase().contains("E+") && alias.replace(',', ".").parse::<f64>().is_ok();
     ensure!(!is_rounded, "a spreadsheet has rounded the alias `{alias}`; format that column as text");
+    let is_guarded = alias.starts_with(['\'', '=']) || SPREADSHEET_ERRORS.contains(&alias);
+    ensure!(
+        !is_guarded,
+        "a spreadsheet has changed the alias `{alias}`; format that column as text, and paste it again"
+    );
     let reveal = match reveal {
         "" => Reveal::default(),
         _ => Reveal::deserialize(reveal.to_lowercase().into_deserializer())
@@ -110,9 +114,9 @@ type Problem = (u64, String);
 struct Reading {
     rows: Vec<(u64, Row)>,
     problems: Vec<Problem>,
-    /// The first line that gives each account's balance, and each alias's account.
+    /// The first line that gives each account's balance, and the place of the first row with each alias's skeleton.
     balances: HashMap<u64, (u64, i64)>,
-    holders: HashMap<String, (u64, u64)>,
+    holders: HashMap<String, usize>,
 }
 
 impl Reading {
@@ -135,15 +139,42 @@ impl Reading {
             let (first, its) = *self.balances.entry(row.account).or_insert((line, balance));
             ensure!(its == balance, "line {first} gives account {} another balance", row.account);
         }
-        if let Some(Alias { alias, .. }) = &row.alias {
-            let (first, its) = *self.holders.entry(key_of(alias)).or_insert((line, row.account));
-            ensure!(
-                its == row.account,
-                "line {first} gives `{alias}` to account {its}; case and spaces do not count"
-            );
+        if let Some(Alias { alias, account, name, reveal, .. }) = &row.alias {
+            let place = *self.holders.entry(skeleton(&key(alias))).or_insert(self.rows.len());
+            if let Some((first, Row { alias: Some(its), .. })) = self.rows.get(place) {
+                let other = its.account;
+                ensure!(
+                    other == *account,
+                    "line {first} gives `{alias}` to account {other}; aliases that look alike are one"
+                );
+                ensure!(
+                    (&its.name, its.reveal) == (name, *reveal),
+                    "line {first} gives `{alias}` another `name` or `reveal`"
+                );
+            }
         }
         self.rows.push((line, row));
         Ok(())
+    }
+}
+
+/// An alias that its account has had already, and which the bank has left as it is.
+#[derive(Deserialize)]
+struct Kept {
+    place: usize,
+    holder: Option<(String, Reveal)>,
+}
+
+impl Kept {
+    fn difference(&self, rows: &[(u64, &Alias, bool)]) -> Option<Problem> {
+        let &(line, row, has_reveal) = rows.get(self.place)?;
+        let change = match &self.holder {
+            None => "has been removed",
+            Some((name, _)) if *name != row.name => "has another name",
+            Some((_, reveal)) if has_reveal && *reveal != row.reveal => "has another `reveal`",
+            Some(_) => return None,
+        };
+        Some((line, format!("`{}` {change}, and stays so; to change that, call `set_aliases`", row.alias)))
     }
 }
 
@@ -169,10 +200,10 @@ impl Loading<'_> {
         let others: Vec<(u64, Option<i64>)> =
             insist(async || client.call(ledger, "open_listed", &(&listed,)).await).await?;
         let (others, mut aliases) = (HashMap::<_, _>::from_iter(others), Vec::new());
-        for (line, Row { account, alias, .. }) in rows {
+        for (line, Row { account, alias, has_reveal, .. }) in rows {
             let why = match (others.get(account), alias) {
                 (None, Some(alias)) => {
-                    aliases.push((*line, alias));
+                    aliases.push((*line, alias, *has_reveal));
                     continue;
                 }
                 (None, None) => {
@@ -192,23 +223,32 @@ impl Loading<'_> {
             };
             self.problems.borrow_mut().push((*line, why));
         }
-        self.set_aliases(&aliases).await
+        self.add_aliases(&aliases).await
     }
 
     /// A bank sets all of a call's aliases or none, so a call that it refuses is sent again in halves.
-    async fn set_aliases(&self, rows: &[(u64, &Alias)]) -> Result<()> {
+    async fn add_aliases(&self, rows: &[(u64, &Alias, bool)]) -> Result<()> {
         let Some(Bank(client, bank)) = self.bank.as_ref().filter(|_| !rows.is_empty()) else { return Ok(()) };
         let mut parts = vec![rows];
         while let Some(rows) = parts.pop().filter(|_| !self.has_given_up()) {
-            let aliases = Vec::from_iter(rows.iter().map(|(_, alias)| alias));
-            match insist(async || client.repeatable().call(*bank, "set_aliases", &(&aliases,)).await).await {
-                Ok(()) => self.loaded.update(|it| it + rows.len()),
+            let aliases = Vec::from_iter(rows.iter().map(|(_, alias, _)| alias));
+            let add =
+                async || client.repeatable().call::<Vec<Kept>>(*bank, "add_aliases", &(&aliases,)).await;
+            match insist(add).await {
+                Ok(kept) => {
+                    let changed = Vec::from_iter(kept.iter().filter_map(|it| it.difference(rows)));
+                    self.loaded.update(|it| it + rows.len() - changed.len());
+                    self.problems.borrow_mut().extend(changed);
+                }
+                Err(error) if error.code == Code::NoSuchMethod => {
+                    bail!("--bank must be a bank of version 0.8 or later")
+                }
                 Err(error) if Refusal::of(&error).is_none_or(|it| it.code != "alias_taken") => {
                     return Err(error.into());
                 }
                 Err(_) if rows.len() > 1 => parts.extend(rows.chunks(rows.len().div_ceil(2)).rev()),
                 Err(_) => {
-                    let (line, Alias { alias, .. }) = rows[0];
+                    let (line, Alias { alias, .. }, _) = rows[0];
                     let why = format!(
                         "`{alias}`, or an alias that looks like it, leads to another account; remove that first"
                     );

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
@@ -29,6 +30,9 @@ use crate::{Exit, files};
 const LIST_ROWS: usize = 128;
 const LISTS_AT_ONCE: usize = 9;
 const LEAST_LISTS: usize = 2;
+/// Of all banks' together. See [`in_turn`].
+const MOST_LISTS: usize = 16;
+const TURN: Duration = Duration::from_secs(1);
 /// A row that its list has not paid goes alone.
 const AT_ONCE: usize = 256;
 /// Each bank has its share of those places, but at least these, so one that is away holds up no other's rows.
@@ -242,6 +246,17 @@ fn payees_bank(order: &Order) -> &str {
     }
 }
 
+/// Bounds the calls that keep the bank busy, however many banks a file names. One that takes long waits for its payees' bank,
+/// and so gives up its place.
+async fn in_turn<T>(places: &Semaphore, call: impl Future<Output = T>) -> T {
+    let (place, mut call) = (places.acquire().await, std::pin::pin!(call));
+    if let Ok(answer) = tokio::time::timeout(TURN, &mut call).await {
+        return answer;
+    }
+    drop(place);
+    call.await
+}
+
 /// `others` are the accounts that have sent this payroll before.
 async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
     let (all, mut by_bank) = (rows.len(), BTreeMap::<_, Vec<_>>::new());
@@ -251,6 +266,7 @@ async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
     let unpaid: usize = by_bank.values().map(Vec::len).sum();
     let (done, overall) = (Cell::new(all - unpaid), Cell::new(0));
     let takes_lists = Cell::new(others.is_empty());
+    let (all_lists, all_alone) = (Semaphore::new(MOST_LISTS), Semaphore::new(AT_ONCE));
     let pay_bank = async |mut rows: Vec<&mut Row>| {
         let (places, unfinished) = ((AT_ONCE * rows.len() / unpaid).max(LEAST_SHARE), Cell::new(0));
         let (lists, alone) = ((LISTS_AT_ONCE * rows.len() / unpaid).max(LEAST_LISTS), Semaphore::new(places));
@@ -259,8 +275,8 @@ async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
             let _place = alone.acquire().await;
             if goes_on() {
                 let others = Vec::from_iter(others.iter().map(|&it| (it, sheet.row_id(it, &row.order.to))));
-                let answer: Result<Payment, _> =
-                    insist(async || bank.0.call(bank.1, "pay_row", &(&row.order, &others)).await).await;
+                let call = insist(async || bank.0.call(bank.1, "pay_row", &(&row.order, &others)).await);
+                let answer: Result<Payment, _> = in_turn(&all_alone, call).await;
                 let weight = answer.as_ref().err().and_then(|error| match Refusal::of(error) {
                     Some(it) if it.repeat && it.code == "insufficient_funds" => Some(1),
                     it => it.map_or(!error.is_outcome(), |it| it.repeat).then(|| AT_ONCE.div_ceil(places)),
@@ -274,7 +290,8 @@ async fn pay(bank: &Bank, sheet: &Sheet<'_>, others: &[u64], rows: &mut [Row]) {
         let pay_list = async |rows: &mut [&mut Row]| {
             if goes_on() && takes_lists.get() {
                 let orders = Vec::from_iter(rows.iter().map(|it| &it.order));
-                let answer = bank.0.call::<Vec<bool>>(bank.1, "pay_rows", &(orders,)).await;
+                let call = async { bank.0.call::<Vec<bool>>(bank.1, "pay_rows", &(orders,)).await };
+                let answer = in_turn(&all_lists, call).await;
                 takes_lists.set(!answer.as_ref().is_err_and(|it| it.code == Code::NoSuchMethod));
                 for (row, is_paid) in rows.iter_mut().zip(answer.unwrap_or_default()) {
                     row.is_paid_in_list = is_paid;

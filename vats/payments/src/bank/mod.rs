@@ -1,5 +1,6 @@
 //! The vat beside a ledger, which a bank's own applications call.
 
+mod alias_loads;
 mod aliases;
 mod backlog;
 mod clerk;
@@ -18,6 +19,7 @@ mod notices;
 mod orders;
 mod pace;
 mod payrolls;
+mod provenance;
 mod pruning;
 mod queue;
 mod reader;
@@ -28,6 +30,7 @@ mod rolls;
 mod runs;
 mod sendings;
 mod service;
+mod spellings;
 mod state;
 mod survey;
 mod trips;
@@ -40,6 +43,8 @@ pub use self::core::{
     Core, CoreCalls, CorePage, CorePayment, CoreRow, CoreTerms, Details, Direction, Event, Party, Payer,
     PayerCalls, State, Verdict,
 };
+pub use alias_loads::KeptAlias;
+use alias_loads::Rule;
 use aliases::Holder;
 pub use aliases::{Alias, Reveal};
 use clerk::Clerk;
@@ -158,7 +163,10 @@ pub struct Bank {
     /// Each payroll's name with each account that has sent a row of it.
     #[map(name = "payroll_payers")]
     payroll_payers: Map<(String, u64), ()>,
-    /// Each alias whose plainest spelling is not its key, after that spelling.
+    /// The skeleton of each alias that has a look-alike at another account.
+    #[map(name = "clashes")]
+    clashes: Map<String, String>,
+    /// Each alias whose [skeleton](spellings) is not its key, after that skeleton.
     #[map(name = "spellings")]
     spellings: Map<(String, String), ()>,
     /// The address of each ledger that a payroll has paid, by the payroll's name, the ledger's and the escrow's.
@@ -228,6 +236,9 @@ pub struct Bank {
     /// While aliases are added to `spellings`, the last.
     #[serde(default, rename = "spelt")]
     spelt: Option<String>,
+    /// Earlier versions indexed them by a narrower rule.
+    #[serde(default, rename = "has_skeletons")]
+    has_skeletons: bool,
     #[serde(default, rename = "backlog")]
     backlog: backlog::Backlog,
     #[serde(default, rename = "clearing")]
@@ -236,6 +247,8 @@ pub struct Bank {
     pace: pace::Pace,
     #[serde(default, rename = "crowding")]
     crowding: crowding::Crowding,
+    #[serde(default, rename = "provenance")]
+    provenance: provenance::Provenance,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -249,8 +262,8 @@ pub(crate) enum Note {
     /// With its author.
     State(u64, log::State),
     FirstName((String, String), String),
-    /// Under a random number.
-    Load(u64, Vec<aliases::Row>),
+    /// As `LoadBySkeletons`, of an earlier version.
+    Load(u64, Vec<alias_loads::Row>),
     /// A request, and the split-off account that it is for.
     PassedOn(String, u64),
     /// As `Void`, of a dated ID whose refund the ledger has.
@@ -261,6 +274,8 @@ pub(crate) enum Note {
     Core(u64),
     /// Any request that is dated up to this time may have [lapsed](lapsing).
     RequestsLapsed(u64),
+    /// Under a random number.
+    LoadBySkeletons(u64, Vec<alias_loads::Row>),
 }
 
 impl Companion for Bank {
@@ -281,10 +296,9 @@ impl Companion for Bank {
         match note {
             Note::Join(hub) => self.set_hubs(hub, &[]),
             Note::JoinScheme(hub, hubs) => self.set_hubs(hub, &hubs),
-            Note::Aliases(changes) => {
-                changes.iter().for_each(|(alias, holder)| self.set_alias(alias, holder.as_ref()))
-            }
-            Note::Load(load, rows) => self.take_load(load, &rows),
+            Note::Aliases(changes) => self.take_aliases(&changes),
+            Note::Load(load, rows) => self.take_load(load, &rows, Rule::Earlier),
+            Note::LoadBySkeletons(load, rows) => self.take_load(load, &rows, Rule::Skeletons),
             Note::PassedOn(id, account) => self.passed_on.insert(&id, &account),
             Note::RequestsLapsed(date) => self.raise_request_floor(Time(date)),
             Note::Core(account) => self.take_core(account),
@@ -340,7 +354,7 @@ fn take_over(mut call: Cancelled) -> Result<Option<Restart>> {
             Restart::new("follow", args)
         }
         "pay" => match args.take::<Order>("order")? {
-            order if payrolls::is_row(&order) => Restart::new("pay", (order,)),
+            order if payrolls::refuse_row_of_0_6(&order).is_err() => Restart::new("pay", (order,)),
             _ => return Ok(None),
         },
         "request" => Restart::new("request", (args.take::<Request>("request")?,)),
@@ -405,10 +419,13 @@ impl Vat for Bank {
             review: review::Review::default(),
             reviving: None,
             spelt: None,
+            has_skeletons: true,
+            clashes: Map::new(),
             backlog: backlog::Backlog::Nothing,
             clearing: None,
             pace: pace::Pace::default(),
             crowding: crowding::Crowding::default(),
+            provenance: provenance::Provenance::default(),
             spellings: Map::new(),
             payroll_payers: Map::new(),
             surveys: Map::new(),
@@ -439,7 +456,10 @@ impl Vat for Bank {
     fn upgrade(this: Ref<Self>, args: Args) -> Result<()> {
         Clearing::add_to(this);
         Ref::revives(Ref::new(Counter { bank: this }));
-        this.update(|bank| (bank.reviving, bank.spelt) = (Some((None, None)), Some(String::new())));
+        this.update(|bank| {
+            bank.reviving = Some((None, None));
+            (!bank.has_skeletons).then(|| bank.respell());
+        });
         this.read(|bank| bank.history).update(History::note_upgrade);
         this.read(|bank| bank.is_ready().then(|| bank.place.party.call::<()>("resume_offers", ())));
         this.wake_at_group_end();
@@ -511,16 +531,31 @@ impl Bank {
 
     /// Sets all or none. An alias that leads to another account moves only if its row names that.
     pub async fn set_aliases(this: Ref<Self>, aliases: Vec<Alias>) -> Result<()> {
-        let (load, recorded) = aliases::begin_load(this, &aliases).await?;
+        let (load, recorded, _) = alias_loads::begin(this, &aliases, false).await?;
         tail!(Self::end_load(this, load, recorded))
     }
 
+    /// The same, but it undoes no change: it leaves out each alias that its account has, or has had, and returns those.
+    pub async fn add_aliases(this: Ref<Self>, aliases: Vec<Alias>) -> Result<Vec<KeptAlias>> {
+        let (load, recorded, kept) = alias_loads::begin(this, &aliases, true).await?;
+        tail!(Self::end_adding(this, load, recorded, kept))
+    }
+
+    async fn end_adding(
+        this: Ref<Self>,
+        load: u64,
+        recorded: Promise<()>,
+        kept: Vec<KeptAlias>,
+    ) -> Result<Vec<KeptAlias>> {
+        alias_loads::end(this, load, recorded).await.map(|()| kept)
+    }
+
     async fn end_load(this: Ref<Self>, load: u64, recorded: Promise<()>) -> Result<()> {
-        aliases::end_load(this, load, recorded).await
+        alias_loads::end(this, load, recorded).await
     }
 
     pub async fn remove_aliases(this: Ref<Self>, aliases: Vec<String>) -> Result<()> {
-        aliases::remove(this, &aliases).await
+        alias_loads::remove(this, &aliases).await
     }
 
     /// Asks the bank of `ALIAS@BANK` whether that is this name's.
@@ -539,10 +574,8 @@ impl Bank {
             end => return Ok(end.into_answer()),
         }
         let take = async |arrival| intake::pay(this, &order, arrival).await;
-        Ok(Eventual::Now(match payrolls::is_row(&order) {
-            true => payrolls::receive(this, &order, None).await?,
-            false => intake::receive(this, &order, take).await?,
-        }))
+        payrolls::refuse_row_of_0_6(&order)?;
+        intake::receive(this, &order, take).await.map(Eventual::Now)
     }
 
     #[batch(pay)]
@@ -576,7 +609,7 @@ impl Bank {
         others: Option<Vec<(u64, String)>>,
     ) -> Result<Payment> {
         ensure!(order.deadline.is_none(), "a payroll's row has no `deadline`");
-        payrolls::receive(this, &order, Some(&others.unwrap_or_default())).await
+        payrolls::receive(this, &order, &others.unwrap_or_default()).await
     }
 
     /// Pays those of one account's rows of one payroll that are plainly new, and says which. Give any other to `pay_row`.
@@ -809,6 +842,7 @@ impl Bank {
 
     async fn work_on(this: Ref<Self>, round: u64, mut reading: Reading) {
         if matches!(reading, Reading::Busy | Reading::Quiet) {
+            this.update(|bank| bank.review_provenance(this));
             reading = review::go_on(this).await.unwrap_or(reading);
         }
         if this.update(|bank| {

@@ -2,7 +2,7 @@
 //!
 //! A row's ID is its payroll's name, a slash and 16 hexadecimal digits. So the lines say whom each payroll has paid, also after
 //! a restore. That is kept for ever, as the ledger keeps those IDs. A row that has no line yet is a note, and leaves only
-//! once the directory has that.
+//! once the directory has that. A line counts only if its account has sent the payroll: see [`super::provenance`].
 
 use std::{cell::Cell, collections::BTreeSet};
 
@@ -14,7 +14,7 @@ use super::{
     intake::{self, Arrival, draft},
     log::{self, State},
     meanings::{MOVED, addresses_of, check_paid, vouch_for},
-    orders::{paid_before, refunded_before, send_and_ask},
+    orders::send_and_ask,
     sendings::{IdState, id_state, prospect},
     survey::surveyed_hub,
     waits,
@@ -32,6 +32,8 @@ use crate::{
 
 const MOST_AT_ONCE: usize = 1000;
 const MOST_PAYERS: usize = 100;
+/// Of the rows that a call finds in its way. A repeat goes on with the rest.
+const MOST_PROBED: usize = 3;
 /// If the hub takes longer, the row is still pending for now.
 const PROBING: Duration = Duration::from_secs(2);
 
@@ -63,11 +65,17 @@ pub fn row_id_of_0_6(bank: &str, payroll: &str, payer: u64, payee: &Payee) -> St
     format!("{payroll}/{}", &digest[..16])
 }
 
-/// For an order that comes by `pay`. Any other program's ID may have a row's form too.
-pub(super) fn is_row(order: &Order) -> bool {
+/// By `pay`, nothing would keep it from paying a payee twice. An earlier try may have paid, so this is no final answer.
+pub(super) fn refuse_row_of_0_6(order: &Order) -> Result<()> {
     let is_its =
         |payroll| order.id == row_id_of_0_6(&vatkeep_sdk::address(), payroll, order.account, &order.to);
-    order.may_wait && order.queue.is_none() && payroll_of(&order.id).is_some_and(is_its)
+    match order.may_wait && order.queue.is_none() && payroll_of(&order.id).is_some_and(is_its) {
+        true => Err(for_now(
+            "unavailable",
+            "this is a payroll's row; send it with the `payroll` command of 0.7 or later",
+        )),
+        false => Ok(()),
+    }
 }
 
 /// Its payee, amount and reference, and a digest of the escrow that paid it, if its line said.
@@ -82,7 +90,9 @@ impl Bank {
     pub(super) fn see_rows_paid<'a>(&mut self, lines: impl Iterator<Item = (&'a Line, Option<&'a str>)>) {
         let rows = Vec::from_iter(lines.filter_map(|(line, escrow)| {
             let (id, payee) = line.id.as_ref().zip(line.payee.as_ref()).filter(|_| line.amount < 0)?;
-            let claim = (payroll_of(id)?.to_owned(), payee.account, payee.ledger.clone());
+            let name = payroll_of(id)
+                .filter(|name| self.may_lack_note_of(line) || self.has_sent(name, line.account))?;
+            let claim = (name.to_owned(), payee.account, payee.ledger.clone());
             Some((claim, (line.account, id.clone()), line, escrow))
         }));
         let (holders, mut seen) = (self.claims.get_many(rows.iter().map(|it| &it.0)), BTreeSet::new());
@@ -131,6 +141,10 @@ impl Bank {
             (self.indexed, self.has_indexed) = lines.last().map_or((0, true), |line| (line.number, false));
         }
         self.has_indexed
+    }
+
+    fn has_sent(&self, payroll: &str, account: u64) -> bool {
+        self.payroll_payers.shared(&(payroll.to_owned(), account)).is_some()
     }
 
     pub(super) fn payers_of(&self, name: &str) -> Vec<u64> {
@@ -199,7 +213,12 @@ impl Bank {
 
     /// For a row that did not come by `pay_row`. Returns whether it has its payee.
     pub(super) fn claim_if_free(&mut self, row: &Payment) -> bool {
-        let claim = claim_of(row).filter(|_| row.deadline.is_none() && self.other_holder(row).is_none());
+        // Only a row's refund is ever noted.
+        let is_noted = row.outcome == Outcome::Refunded;
+        let may_be_row =
+            |(name, ..): &Claim| is_noted || self.may_lack_notes() || self.has_sent(name, row.account);
+        let claim = claim_of(row)
+            .filter(|it| row.deadline.is_none() && may_be_row(it) && self.other_holder(row).is_none());
         claim.map(|claim| self.keep_claim(claim, &row.key())).is_some()
     }
 
@@ -258,7 +277,7 @@ impl Bank {
         let key = &row.payment.key();
         let is_known = self.paid_by_line(key).is_some()
             || self.stored(key).is_some_and(|it| it.payment.is_open() || it.payment.outcome.is_final());
-        if let Some(claim) = claim_of(&row.payment).filter(|_| !is_known) {
+        if let Some(claim) = claim_of(&row.payment).filter(|_| !is_known && row.payment.deadline.is_none()) {
             self.keep_claim(claim, key);
             self.unrecorded.remove(&log::of_order(key));
             self.presume_sent(row);
@@ -317,10 +336,16 @@ async fn check_sent_here(bank: Ref<Bank>, pending: &[OrderKey]) -> Result<()> {
 /// Each ledger's name under which the payroll has had this row's account number, and each address at which it has paid that.
 async fn meanings(bank: Ref<Bank>, row: &Payment) -> Result<Vec<(String, Option<String>)>> {
     let is_pending = |it: &Payment| it.outcome == Outcome::Pending;
-    let pending = bank.read(|bank| {
+    let pending = |bank: &Bank| {
         Vec::from_iter(bank.namesake_rows(row).into_iter().filter(is_pending).map(|it| it.key()))
+    };
+    let elsewhere = bank.read(|bank| {
+        Vec::from_iter(pending(bank).into_iter().filter(|key| bank.is_at_another_hub(key)).take(MOST_PROBED))
     });
-    check_sent_here(bank, &pending).await?;
+    for key in &elsewhere {
+        probe(bank, key).await;
+    }
+    check_sent_here(bank, &bank.read(pending)).await?;
     // A paid row's ledger is located as its line is read.
     catch_up(bank).await?;
     let (names, paid) = bank.update(|bank| {
@@ -395,58 +420,30 @@ fn may_be_paying((account, id): &OrderKey) -> Error {
 
 /// Frees the ID of a pending order that has done nothing, and a row's payee. The hub's answer counts as that of a sending.
 pub(super) async fn probe(bank: Ref<Bank>, key @ (account, id): &OrderKey) {
-    let is_stranded = || bank.read(|bank| bank.is_stranded(key));
-    let find_hub = async || match payroll_of(id) {
-        Some(_) => surveyed_hub(bank, PROBING).await.ok(),
-        None => bank.read(|bank| bank.hub.clone()),
-    };
+    let is_surveyed = async || payroll_of(id).is_none() || surveyed_hub(bank, PROBING).await.is_ok();
     if be_informed(bank).await.is_ok()
-        && is_stranded()
-        && let Some(hub) = find_hub().await
+        && bank.read(|bank| !bank.stranded_at(key).is_empty())
+        && is_surveyed().await
         && id_state(bank, key).await == Ok(IdState::Unused)
-        && is_stranded()
     {
-        let answer = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).probe(*account, id);
-        bank.update(|bank| bank.note_sending(key, hub.clone(), answer));
-        _ = timeout(PROBING, answer).await;
+        let answers = bank.update(|bank| {
+            let ask = |hub: String| {
+                let answer = granted::<Switch>(&hub, hub::GRANT).with_expiry(PATIENCE).probe(*account, id);
+                (hub, answer)
+            };
+            let asked = Vec::from_iter(bank.stranded_at(key).into_iter().map(ask));
+            asked.iter().for_each(|(hub, answer)| bank.note_sending(key, hub.clone(), *answer));
+            Vec::from_iter(asked.into_iter().map(|it| it.1))
+        });
+        _ = timeout(PROBING, join_all(&answers)).await;
     }
 }
 
-/// Takes a row by `pay_row`, or with no `others` by `pay`.
-pub(super) async fn receive(bank: Ref<Bank>, order: &Order, others: Option<&[OrderKey]>) -> Result<Payment> {
+pub(super) async fn receive(bank: Ref<Bank>, order: &Order, others: &[OrderKey]) -> Result<Payment> {
     let is_hubs_word = &Cell::new(false);
-    let take = async |arrival| match others {
-        Some(others) => pay(bank, order, others, arrival, is_hubs_word).await,
-        None => pay_plainly(bank, order, arrival, is_hubs_word).await,
-    };
+    let take = async |arrival| pay(bank, order, others, arrival, is_hubs_word).await;
     let payment = intake::receive(bank, order, take).await?;
     if is_hubs_word.get() { Ok(payment) } else { vouch_for(bank, payment).await }
-}
-
-/// For a row that comes by `pay`, as those of version 0.6's command do. That never answers with another payment.
-async fn pay_plainly(
-    bank: Ref<Bank>,
-    order: &Order,
-    arrival: Arrival,
-    is_hubs_word: &Cell<bool>,
-) -> Result<Payment> {
-    let key = &order.key();
-    be_informed(bank).await?;
-    if !bank.read(|bank| bank.repeat_of(order).is_some() || bank.paid_row(key).is_some()) {
-        let payment = pay(bank, order, &[], arrival, is_hubs_word).await?;
-        if payment.key() != *key {
-            let payment = vouch_for(bank, payment).await?;
-            let is_paid = payment.outcome == Outcome::Committed;
-            // An error takes back its own crank.
-            sleep(Duration::ZERO).await;
-            return Err(if is_paid { paid_before(&payment) } else { refunded_before(&payment.id) });
-        }
-        if bank.read(|bank| bank.known_outcome(key).is_none()) {
-            return Ok(payment);
-        }
-    }
-    // Its ID has ended or is queued, so this only compares the terms.
-    intake::pay(bank, order, arrival).await
 }
 
 async fn pay(

@@ -459,18 +459,20 @@ impl Bank {
         let (Some(id), Some(payee)) = (&line.id, &line.payee) else { return };
         let Some((_, own)) = parts(id).filter(|(bank, _)| *bank == payee.ledger) else { return };
         if line.amount < 0 {
-            if !self.payers.contains(id) {
+            if self.may_lack_note_of(line) && !self.payers.contains(id) {
                 self.payers.insert(id, &line.account);
             }
             return;
         }
+        let request = self.sent.get(own).or_else(|| self.pruned_requests.get(own));
+        let is_its =
+            request.is_some_and(|it| (it.terms.account, it.terms.amount) == (line.account, line.amount));
+        if !is_its && !self.may_lack_note_of(line) {
+            return;
+        }
         self.paid_requests.insert(&(own.to_owned(), line.account, line.amount), &());
         line.payer.as_ref().inspect(|payer| self.paying_banks.insert(own, &payer.ledger));
-        if self
-            .sent
-            .get(own)
-            .is_some_and(|it| (it.terms.account, it.terms.amount) == (line.account, line.amount))
-        {
+        if is_its {
             self.end_request(own, RequestState::Paid);
         }
     }

@@ -138,9 +138,12 @@ impl Bank {
     fn steady_homes<'a>(&mut self, payroll: &str, found: &'a Found) -> BTreeMap<&'a str, &'a [String]> {
         let mut steady = BTreeMap::new();
         for (name, earlier) in self.ledgers_listed(payroll) {
-            let Some((name, homes)) = found.homes.get_key_value(&name).filter(|it| !it.1.is_empty()) else {
+            let Some((name, homes)) = found.homes.get_key_value(&name) else { continue };
+            if homes.is_empty() {
+                // Each later list would ask about it again.
+                earlier.is_none().then(|| self.listed_ledgers.remove(&(payroll.to_owned(), name.clone())));
                 continue;
-            };
+            }
             if earlier.is_none() {
                 self.listed_ledgers.insert(&(payroll.to_owned(), name.clone()), &Some(homes[0].clone()));
             }
@@ -195,7 +198,7 @@ impl Bank {
         self.lots.claim(&mut lot);
         for nth in 0..lot.progress.len() {
             let (slip, progress) = (&lot.terms.slips[nth], &mut lot.progress[nth]);
-            if progress.is_open() && self.take_payee(payroll, slip, progress.payee, &homes) {
+            if progress.is_open() && !is_spent() && self.take_payee(payroll, slip, progress.payee, &homes) {
                 // It is in doubt from now on, so its payee is not free.
                 progress.stage = Stage::Sent;
                 noted.push(Row::of(slip, progress.payee, payroll));

@@ -2,6 +2,8 @@
 //!
 //! It may while the ledger has its ID on hold, or while an earlier *sending* of it, to any hub, has had no clear answer.
 
+use std::collections::BTreeSet;
+
 use vatkeep_sdk::{abi::Effect, granted, prelude::*};
 
 use super::{Bank, Kept, OrderKey, RELAYED, THE_HUB, THE_LEDGER, funds_if_any};
@@ -86,11 +88,18 @@ impl Bank {
         self.doubts(key).iter().any(|it| Some(&it.hub) != self.hub.as_ref())
     }
 
-    /// Whether it is pending, and only a new question to the present hub can show that it did nothing.
-    pub(super) fn is_stranded(&self, key: &OrderKey) -> bool {
-        self.order(key).is_some_and(|it| it.payment.outcome == Outcome::Pending)
-            && !self.is_at_another_hub(key)
-            && !self.awaits_answer(key)
+    /// If it is pending, the hubs that only a new question can make say that it did nothing there.
+    pub(super) fn stranded_at(&self, key: &OrderKey) -> Vec<String> {
+        if self.order(key).is_none_or(|it| it.payment.outcome != Outcome::Pending) {
+            return Vec::new();
+        }
+        let doubts = self.doubts(key);
+        let mut hubs = BTreeSet::from_iter(doubts.iter().map(|it| it.hub.clone()));
+        hubs.extend(self.hub.clone().filter(|_| doubts.is_empty()));
+        for unanswered in doubts.iter().filter(|it| it.answer.is_some_and(|it| it.settled().is_none())) {
+            hubs.remove(&unanswered.hub);
+        }
+        hubs.into_iter().filter(|hub| !hub.is_empty()).collect()
     }
 
     /// Stores a pending order, which is in doubt until the hub has answered a later sending.

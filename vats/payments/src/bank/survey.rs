@@ -1,5 +1,5 @@
-//! A bank has no record of the payroll rows that version 0.6 sent. So before it sends its first row to a hub, in each
-//! history, it asks that hub and its ledger for every payment that has yet to end. Any other has a line by then, or paid nothing.
+//! A bank has no record of the payroll rows that version 0.6 sent, or whose notes a recovery has skipped. So before it
+//! sends another, it asks its hub and its ledger for every payment that has yet to end. Any other has a line by then, or paid nothing.
 
 use vatkeep_sdk::{granted, prelude::*};
 
@@ -21,18 +21,25 @@ pub(super) struct Survey {
     end: Promise<()>,
 }
 
+impl Bank {
+    /// Begins one, unless this history has one that has ended or still may.
+    pub(super) fn survey(&mut self, this: Ref<Self>, hub: &String) -> Promise<()> {
+        let holds = |it: &Survey| {
+            it.history == incarnation()
+                && it.end.settled().map_or(Moment::now() < it.until, |end| end.is_ok())
+        };
+        self.surveys.get(hub).filter(holds).map(|it| it.end).unwrap_or_else(|| {
+            let end = Ref::new(Surveyor { bank: this }).ask_hub(hub, None);
+            self.surveys.insert(hub, &Survey { history: incarnation(), until: Moment::now() + LONGEST, end });
+            end
+        })
+    }
+}
+
 /// Returns the hub, once the bank knows every row that it may be paying.
 pub(super) async fn surveyed_hub(this: Ref<Bank>, within: Duration) -> Result<String> {
     let hub = this.read(|bank| bank.hub.clone()).ok_or(NO_HUB)?;
-    let holds = |it: &Survey| {
-        it.history == incarnation() && it.end.settled().map_or(Moment::now() < it.until, |end| end.is_ok())
-    };
-    let end = this.read(|bank| bank.surveys.get(&hub)).filter(holds).map(|it| it.end).unwrap_or_else(|| {
-        let end = Ref::new(Surveyor { bank: this }).ask_hub(&hub, None);
-        let survey = Survey { history: incarnation(), until: Moment::now() + LONGEST, end };
-        this.update(|bank| bank.surveys.insert(&hub, &survey));
-        end
-    });
+    let end = this.update(|bank| bank.survey(this, &hub));
     answer(THE_HUB, within, end).await.map(|()| hub)
 }
 

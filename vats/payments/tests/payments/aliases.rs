@@ -121,9 +121,9 @@ fn case_composition_and_punctuation_do_not_count_in_any_script() {
     set("weiß.zoé", "First");
     assert!(matches("WEISS.ZOE\u{301}", "First"));
     set("weiss.zoé", "Second");
-    assert!(matches("weiß.zoé", "First") && matches("weiss.zoé", "Second"));
+    assert!(matches("weiß.zoé", "Second") && matches("weiss.zoé", "Second"));
     payee.remove_aliases(vec!["weiss.zoé".to_owned()]).wait().unwrap();
-    assert!(matches("weiß.zoé", "First") && !matches("weiss.zoé", "First"));
+    assert!(!matches("weiß.zoé", "Second") && !matches("weiss.zoé", "Second"));
 }
 
 fn paid_account(scheme: &Scheme, id: &str, to: &str) -> u64 {
@@ -177,4 +177,151 @@ fn an_alias_moves_in_all_its_spellings_if_its_row_names_its_holder() {
         assert_eq!(load(moved(alias("Weiss", 2, "B"), 1)), Ok(()));
     }
     assert_eq!([paid_account(&scheme, "x", "weiß"), paid_account(&scheme, "y", "weiss")], [2, 2]);
+}
+
+/// Changes the case and the form of some letters, and adds what does not show.
+fn respelt(word: &str, rng: &mut fastrand::Rng) -> String {
+    let unseen =
+        ['\u{ad}', '\u{200b}', '\u{200e}', '\u{202c}', '\u{2060}', '\u{fe0f}', '\u{feff}', '\u{a0}', ' '];
+    let respell = |letter: char| match (rng.u8(..8), letter) {
+        (0, _) => letter.to_uppercase().collect(),
+        (1, _) => format!("{letter}{}", rng.choice(unseen).unwrap()),
+        (2, '!'..='~') => char::from_u32(u32::from(letter) + 0xfee0).unwrap().into(),
+        (2, 'é') => "e\u{301}".to_owned(),
+        _ => String::from(letter),
+    };
+    word.chars().map(respell).collect()
+}
+
+#[test]
+fn an_alias_is_one_however_it_is_spelt_as_it_is_set_moved_removed_and_paid() {
+    let words = ["+447700900123", "zoé", "zoe", "straße", "modern", "modem", "οδός", "김민준"];
+    for seed in 0..12 {
+        let (world, mut rng) = (World::new(), fastrand::Rng::with_seed(seed));
+        let scheme = Scheme::new(&world);
+        let (bank, backups, mut holders) = (scheme.banks[1], scheme.back_up(SOUTH), [None; 8]);
+        for step in 0..120 {
+            let (nth, account) = (rng.usize(..words.len()), rng.u64(1..=3));
+            let (spelt, holder) = (respelt(words[nth], &mut rng), &mut holders[nth]);
+            let context = format!("seed {seed}, step {step}: {spelt:?}");
+            match rng.u8(..20) {
+                0 => scheme.restore(&backups),
+                1..4 => *holder = bank.remove_aliases(vec![spelt]).wait().map(|()| None).unwrap(),
+                4..10 => {
+                    let moved_from = rng.bool().then(|| rng.u64(1..=3));
+                    let is_free = holder.is_none_or(|it| it == account || Some(it) == moved_from);
+                    let answer =
+                        bank.set_aliases(vec![Alias { moved_from, ..alias(&spelt, account, "A") }]).wait();
+                    assert_eq!(answer.is_ok(), is_free, "{context}");
+                    *holder = if is_free { Some(account) } else { *holder };
+                }
+                _ => {
+                    let paid =
+                        scheme.banks[0].pay(order(&step.to_string(), &format!("{spelt}@south"), 1)).wait();
+                    let expected = holder.ok_or("error: no_alias".to_owned());
+                    assert_eq!(paid.map(|it| it.payee.account).map_err(code), expected, "{context}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_letter_of_another_script_makes_no_second_holder_and_reaches_no_first() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let rival = scheme.banks[1].set_aliases(vec![alias("b\u{43e}", 2, "B")]).wait();
+    assert_eq!(rival.map_err(code), Err("error: alias_taken".into()));
+    assert_eq!(fate(scheme.banks[0].pay(order("x", "b\u{43e}@south", 1)).wait()), "error: no_alias");
+}
+
+#[test]
+fn look_alikes_that_0_7_gave_to_two_accounts_pay_no_one_until_that_is_settled() {
+    for is_restored in [false, true] {
+        let world = left_by_0_6::sandboxed();
+        let scheme = left_by_0_7::old_scheme(&world);
+        let (bank, kernel) = (scheme.banks[1], scheme.kernels[1]);
+        let backup = world.backup(kernel);
+        let rows = [("\u{202a}+44 77\u{202c}", 2), ("+4477", 3), ("di\u{200b}", 2)];
+        rows.iter()
+            .for_each(|(key, account)| bank.set_aliases(vec![alias(key, *account, "A")]).wait().unwrap());
+        if is_restored {
+            world.restore(kernel, &backup);
+        }
+        left_by_0_7::upgrade(&scheme, NORTH | SOUTH | HUB);
+        world.advance(A_WHILE);
+        let pay = |id, to: &str| fate(scheme.banks[0].pay(order(id, &format!("{to}@south"), 1)).wait());
+        let is_listed = || format!("{:?}", world.status(kernel)).contains("alias_clash");
+        assert_eq!([pay("a", rows[0].0), pay("b", rows[1].0)], ["error: no_alias"; 2]);
+        assert!(is_listed());
+        assert_eq!(paid_account(&scheme, "c", "di"), 2);
+
+        bank.set_aliases(vec![moved(alias("+4477", 3, "A"), 2)]).wait().unwrap();
+        assert_eq!(paid_account(&scheme, "a", rows[0].0), 3);
+        assert!(!is_listed());
+    }
+}
+
+#[test]
+fn a_full_list_of_the_dearest_aliases_is_set_paid_again_and_removed() {
+    let world = left_by_0_6::sandboxed();
+    let scheme = Scheme::new(&world);
+    world.upgrade(scheme.kernels[1], "bank", vatkeep_vats::BANK, ()).unwrap();
+    world.forbid_traps(true);
+    for word in ["한".repeat(45), "ΐ".repeat(68), "\u{fdfa}".repeat(45)] {
+        let keys = Vec::from_iter((0..1000).map(|nth| format!("{word}{nth}")));
+        let rows = Vec::from_iter(keys.iter().map(|key| alias(key, 1, "A")));
+        (0..2).for_each(|_| scheme.banks[1].set_aliases(&rows).wait().unwrap());
+        let pay = |nth: usize| {
+            scheme.banks[0].pay(order(&format!("{}{nth}", word.len()), &format!("x{}@south", keys[nth]), 1))
+        };
+        for payment in Vec::from_iter((0..1000).map(pay)) {
+            assert_eq!(fate(payment.wait()), "error: no_alias");
+        }
+        scheme.banks[1].remove_aliases(&keys).wait().unwrap();
+        assert_eq!(
+            fate(scheme.banks[0].pay(order("x", &format!("{}@south", keys[999]), 1)).wait()),
+            "error: no_alias"
+        );
+    }
+}
+
+#[test]
+fn adding_aliases_undoes_no_change() {
+    let world = World::new();
+    let bank = Scheme::new(&world).banks[1];
+    let rows = [alias("di", 2, "Di"), alias("ed", 3, "Ed"), alias("flo", 3, "Flo")];
+    assert_eq!(bank.add_aliases(rows[..2].to_vec()).wait(), Ok(Vec::new()));
+    bank.set_aliases(vec![Alias { reveal: Reveal::Nothing, ..alias("di", 2, "Di Dyer") }]).wait().unwrap();
+    bank.remove_aliases(vec!["ED".to_owned()]).wait().unwrap();
+    for _ in 0..2 {
+        let kept = bank.add_aliases(rows.to_vec()).wait().unwrap();
+        let kept = Vec::from_iter(kept.into_iter().map(|it| (it.place, it.holder)));
+        assert_eq!(kept[..2], [(0, Some(("Di Dyer".to_owned(), Reveal::Nothing))), (1, None)]);
+    }
+}
+
+#[test]
+fn a_load_that_waits_in_a_backup_undoes_no_later_removal() {
+    let mut waits = 0;
+    for steps in 1..3 {
+        let world = left_by_0_6::sandboxed();
+        let scheme = Scheme::new(&world);
+        let (bank, kernel) = (scheme.banks[1], scheme.kernels[1]);
+        world.upgrade(kernel, "bank", vatkeep_vats::BANK, ()).unwrap();
+        world.advance(A_WHILE);
+        let keys = Vec::from_iter((0..1000).map(|nth| format!("{}{nth}", "\u{fdfa}".repeat(45))));
+        // More slices than one step has time for.
+        let loads =
+            [(); 12].map(|()| bank.set_aliases(Vec::from_iter(keys.iter().map(|key| alias(key, 2, "A")))));
+        (0..steps).for_each(|_| _ = world.step());
+        waits += world.suspended_calls(kernel).iter().filter(|it| it.label == "Bank.set_aliases").count();
+        let backups = scheme.back_up(SOUTH);
+        loads.into_iter().for_each(|it| it.wait().unwrap());
+        bank.remove_aliases(keys[..1].to_vec()).wait().unwrap();
+        scheme.restore(&backups);
+        let paid = scheme.banks[0].pay(order("x", &format!("{}@south", keys[0]), 1)).wait();
+        assert_eq!(fate(paid), "error: no_alias", "{steps}");
+    }
+    assert!(waits > 0);
 }

@@ -10,7 +10,7 @@ const ESCROW: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/escrow.wa
 const HUB_MODULE: &[u8] = include_bytes!("../0.7.0/hub.wasm");
 
 /// Its banks and its hub run version 0.7.
-fn old_scheme(world: &World) -> Scheme<'_> {
+pub fn old_scheme(world: &World) -> Scheme<'_> {
     old_scheme_with(world, settlement::escrow::run)
 }
 
@@ -32,7 +32,7 @@ fn old_scheme_with(world: &World, escrow: impl vatkeep_testkit::Program) -> Sche
     Scheme { world, directory, kernels, ledgers, banks, centre: Centre { kernel, escrow, hub, tellers } }
 }
 
-fn upgrade(scheme: &Scheme, bits: usize) {
+pub fn upgrade(scheme: &Scheme, bits: usize) {
     for kernel in scheme.some_kernels(bits) {
         let (vat, module) =
             if kernel == scheme.centre.kernel { ("hub", built::HUB) } else { ("bank", built::BANK) };
@@ -63,9 +63,9 @@ fn open_work_outlasts_the_upgrade_of_any_of_the_vats() {
         world.heal();
         let [plain, taken_over, by_pay_row] = payments.map(|it| fate(it.wait()));
         assert_eq!([plain, by_pay_row], ["committed"; 2], "{upgraded}");
-        assert!(matches!(&*taken_over, "committed" | "later: under_way"), "{upgraded}: {taken_over}");
+        assert!(matches!(&*taken_over, "committed" | "later: unavailable"), "{upgraded}: {taken_over}");
         world.run();
-        assert_eq!(fate(north.pay(scheme.row_of_0_6(row(""))).wait()), "committed");
+        assert_eq!(fate(north.pay_row(scheme.row_of_0_6(row("")), None).wait()), "committed");
         assert_eq!(asking.wait().unwrap().state, RequestState::Open);
         assert!(closing.wait().is_ok() && loading.wait().is_ok());
         assert_eq!(fate(north.accept(1, "request~south~x").wait()), "committed");
@@ -104,7 +104,7 @@ fn look_alikes_that_0_7_gave_to_two_accounts_can_be_loaded_again_among_a_thousan
     let move_on = |row: &Alias| moved(Alias { account: row.account + 1, ..row.clone() }, row.account);
     scheme.banks[1].set_aliases(Vec::from_iter(rows[2..].iter().map(move_on))).wait().unwrap();
     let paid = ["weiß", "weiss"].map(|it| scheme.banks[0].pay(order(it, &format!("{it}@south"), 1)).wait());
-    assert_eq!(paid.map(|it| it.unwrap().payee.account), [1, 2]);
+    assert_eq!(paid.map(fate), ["error: no_alias"; 2]);
 }
 
 /// An account, a time, and its balance then.

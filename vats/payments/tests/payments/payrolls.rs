@@ -93,7 +93,7 @@ fn a_pending_row_that_came_by_pay_keeps_its_payee_at_any_hub() {
         let (bank, worker) = (scheme.banks[0], scheme.screen_credits());
         bank.pay_row(order("march/000000000000000c", "cy@west", 1), None).wait().unwrap();
         let backups = scheme.back_up(NORTH);
-        bank.pay(scheme.row_of_0_6(order("", "bo@south", 300)));
+        bank.pay(Order { may_wait: true, ..order(BY_ALIAS, "bo@south", 300) });
         worker.next().wait().unwrap();
         if is_moved {
             world.restore(scheme.kernels[0], &backups[0].1);
@@ -111,22 +111,16 @@ fn a_pending_row_that_came_by_pay_keeps_its_payee_at_any_hub() {
 
 #[test]
 fn a_restore_keeps_an_account_whose_rows_were_all_refunded() {
-    for is_by_pay in [false, true] {
-        let world = World::new();
-        let scheme = Scheme::new(&world);
-        let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
-        scheme.ledgers[1].freeze(1, None).wait().unwrap();
-        let row = scheme.row_of_0_6(order("", "bo@south", 300));
-        assert_eq!(
-            fate(if is_by_pay { bank.pay(row) } else { bank.pay_row(row, None) }.wait()),
-            "refunded frozen"
-        );
-        scheme.ledgers[1].unfreeze(1).wait().unwrap();
-        scheme.restore(&backups);
-        assert_eq!(bank.payroll_payers("march").wait().unwrap(), [1], "{is_by_pay}");
-        let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
-        assert_eq!(bank.pay_row(other, None).wait().unwrap().outcome, Outcome::Refunded);
-    }
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+    scheme.ledgers[1].freeze(1, None).wait().unwrap();
+    assert_eq!(fate(bank.pay_row(order(BY_ALIAS, "bo@south", 300), None).wait()), "refunded frozen");
+    scheme.ledgers[1].unfreeze(1).wait().unwrap();
+    scheme.restore(&backups);
+    assert_eq!(bank.payroll_payers("march").wait().unwrap(), [1]);
+    let other = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
+    assert_eq!(bank.pay_row(other, None).wait().unwrap().outcome, Outcome::Refunded);
 }
 
 /// A row to `bo` that is stored and never leaves.
@@ -297,15 +291,12 @@ fn a_row_whose_escrow_was_cut_off_as_it_paid_is_not_paid_again_under_another_nam
 }
 
 #[test]
-fn a_respelt_row_that_comes_by_pay_is_not_paid_again() {
+fn a_row_that_comes_by_pay_is_turned_away_for_now() {
     let world = World::new();
     let scheme = Scheme::new(&world);
-    let pay = |row: Order| fate(scheme.banks[0].pay(scheme.row_of_0_6(row)).wait());
-    assert_eq!(pay(order(BY_ALIAS, "bo@south", 300)), "committed");
-    assert_eq!(pay(order_to(BY_NUMBER, "south", 1, 300)), "error: paid_before");
-    assert_eq!(pay(Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) }), "error: paid_before");
-    assert_eq!(pay(order(BY_ALIAS, "bo@south", 301)), "error: paid_before");
-    assert_eq!(pay(order(BY_ALIAS, "bo@south", 300)), "committed");
+    let row = scheme.row_of_0_6(order("", "bo@south", 300));
+    assert_eq!(fate(scheme.banks[0].pay(&row).wait()), "later: unavailable");
+    assert_eq!(fate(scheme.banks[0].pay_row(row, None).wait()), "committed");
     assert_eq!(scheme.balances(), [700, 1300, 1000]);
 }
 
@@ -333,10 +324,8 @@ fn a_name_that_has_passed_to_another_ledger_takes_no_paid_row_along() {
             bank.pay_row(row(BY_NUMBER), None).wait(),
             bank.pay_row(&first, None).wait(),
             bank.pay_row(of_0_6(2), Some(vec![(1, first.id.clone())])).wait(),
-            bank.pay(&first).wait(),
-            bank.pay(of_0_6(2)).wait(),
         ];
-        assert_eq!(answers.map(fate), ["error: no_bank"; 5]);
+        assert_eq!(answers.map(fate), ["error: no_bank"; 3]);
         assert_eq!(bank.paid_rows(1, vec![first.id]).wait().unwrap(), [None]);
 
         let neighbour = order_to("march/000000000000000c", "branch", 2, 5);
@@ -520,4 +509,95 @@ fn a_list_does_not_pay_whom_a_row_by_pay_has_only_just_paid() {
     assert_eq!(list(row(0, 1)), [true]);
     assert_eq!(fate(scheme.banks[0].pay(row(1, 2)).wait()), "committed");
     assert_eq!(list(row(2, 2)), [false]);
+}
+
+/// Account 3 and a client with tellers use IDs that look like rows' and requests', before and beside the real ones.
+#[test]
+fn no_one_elses_id_uses_up_a_payroll_or_a_request_or_learns_of_it() {
+    for seed in 0..48 {
+        let (world, mut rng) = (World::new(), fastrand::Rng::with_seed(seed));
+        let scheme = Scheme::new(&world);
+        let ([north, south, _], escrow) = (scheme.banks, scheme.centre.escrow);
+        world.advance(A_WHILE);
+        let backups = scheme.back_up(rng.usize(1..4));
+        let (row, asked) = (|name| format!("pay-{name}/{:016x}", seed), |name| format!("bill-{name}"));
+        for (name, step) in (0..6).flat_map(|name| (0..3).map(move |step| (name, step))) {
+            let leg = |bank: usize, account, amount| Leg::new(scheme.centre.tellers[bank], account, amount);
+            let own = Order { account: 3, may_wait: rng.bool(), ..order(&row(name), "bo@south", 1) };
+            let full = requests::full(&asked(name));
+            let answer = match rng.u8(..5) {
+                0 => fate(north.pay(own).wait()),
+                1 => fate(north.pay(Order { id: scheme.row_of_0_6(own.clone()).id, ..own }).wait()),
+                kind => {
+                    let id = if kind == 2 { format!("pay-{name}/{step:016x}") } else { full };
+                    let legs =
+                        if kind == 4 { [leg(1, 2, 0), leg(1, 1, 0)] } else { [leg(0, 3, -1), leg(1, 1, 1)] };
+                    _ = escrow.settle(Settlement::new(id, legs.to_vec())).wait();
+                    continue;
+                }
+            };
+            assert!(!answer.contains("paid_before"), "seed {seed}: {answer}");
+            if rng.u8(..12) == 0 {
+                scheme.restore(&backups);
+            }
+        }
+        scheme.restore(if rng.bool() { &backups } else { &[] });
+        for name in 0..6 {
+            let paid =
+                north.pay_row(order(&format!("pay-{name}/ffffffffffffffff"), "bo@south", 50), None).wait();
+            assert_eq!(paid.map(|it| (it.account, it.amount)), Ok((1, 50)), "seed {seed}");
+            let request = requests::request(&asked(name), 20, scheme.in_an_hour());
+            assert_eq!(
+                south.request(request).wait().map(|it| it.state),
+                Ok(RequestState::Open),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_payroll_whose_notes_were_skipped_pays_no_one_twice() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    world.advance(A_WHILE);
+    let (bank, backups) = (scheme.banks[0], scheme.back_up(NORTH));
+    assert_eq!(fate(bank.pay_row(order(BY_ALIAS, "bo@south", 300), None).wait()), "committed");
+    world.run();
+    world.crash(scheme.directory);
+    scheme.restore(&backups);
+    scheme.ledgers[0].open_without("directory").wait().unwrap();
+    world.advance(A_WHILE);
+    let respelt = Order { account: 2, ..order_to(BY_NUMBER, "south", 1, 300) };
+    assert_eq!(bank.pay_row(respelt, None).wait().unwrap().id, BY_ALIAS);
+}
+
+#[test]
+fn names_that_are_no_banks_do_not_make_each_list_dearer() {
+    let world = World::with_small_limits();
+    let scheme = Scheme::new(&world);
+    let real = |nth| listed(&[order_to(&nth_row(nth), "south", nth, 1)]);
+    for nth in 0..1100 {
+        let stray = order(&format!("march/{:016x}", 100 + nth), &format!("someone@{nth:060}"), 1);
+        assert_eq!(scheme.banks[0].pay_rows(listed(&[stray])).wait(), Ok(vec![false]));
+    }
+    assert_eq!(scheme.banks[0].pay_rows(real(1)).wait(), Ok(vec![true]));
+}
+
+#[test]
+fn rows_to_one_account_number_go_on_at_a_new_hub_once_the_old_one_answers() {
+    for steps in 0..40 {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        let (bank, backups) = (scheme.banks[0], scheme.back_up(HUB));
+        let rows = listed(&[order_to(BY_ALIAS, "south", 1, 5), order_to(BY_NUMBER, "west", 1, 5)]);
+        bank.pay_rows(&rows);
+        (0..steps).for_each(|_| _ = world.step());
+        scheme.restore(&backups);
+        scheme.move_to_a_spare_hub();
+        world.advance(A_WHILE);
+        let fates = Vec::from_iter(rows.iter().map(|row| fate(bank.pay_row(row, None).wait())));
+        assert_eq!(fates, ["committed"; 2], "{steps}");
+        assert_eq!(scheme.balances(), [990, 1005, 1005]);
+    }
 }
