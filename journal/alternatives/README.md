@@ -28,7 +28,6 @@ git -C ../trial apply "$PWD/journal/alternatives/PATCH"
 | [last-rig.patch](last-rig.patch) | `7491d74f` | The last three cases on the load's rig, and no other | [one-rig](../one-rig.md#the-rigs-grew-back) |
 | [late-audit.patch](late-audit.patch) | `55fe30fd` | The kernel's first draft of sketches, whose cold reads expose a late audit | [seeds-that-outrun-their-checkpoints](../bugs/seeds-that-outrun-their-checkpoints.md#an-audit-that-was-late) |
 | [lazy-third-copy.patch](lazy-third-copy.patch) | `700fcfd7` | Sending to the second follower only every 5 ms | [failover](../failover.md) |
-| [load-judges.patch](load-judges.patch) | `c07bd487` | Two mends of the load's judges, which came too late for 0.8.0 | [promises-0.8.0](../promises-0.8.0.md) |
 | [second-sync/switches.patch](second-sync/switches.patch) | `b07b7063` | Switches that divide a swap's wait in `main.toml` | [second-sync](../second-sync.md) |
 | [lone-copies](lone-copies) | Any | Counts the wake-ups, CPU and packets of small members' copies | [light-members](../light-members.md) |
 | [light-members.patch](light-members.patch) | `b4b13c85` | Fewer messages between a small member's copies | [light-members](../light-members.md) |

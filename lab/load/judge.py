@@ -356,6 +356,11 @@ class Judge:
                 (self.wall_ms(it["since"]) - 1000, self.wall_ms(it.get("t1", math.inf)) + 1000)
                 for it in self.lost(name, 0, math.inf)
             ]
+            gaps += [
+                (self.wall_ms(it["t0"]) - 1000, self.wall_ms(it.get("t1", math.inf)) + 1000)
+                for it in self.faults
+                if (it["kind"], it["kernels"]) == ("same_backup", [name])
+            ]
             is_skewed = self.skewed(math.inf, name)
             for line in (it for it in bank["lines"] if it["balance"] is None or "between" in it):
                 since, until = span_of(line)
