@@ -17,14 +17,15 @@ use super::file::{NetworkFile, Reference, Vat};
 use super::given::{self, Gift};
 use super::part::Part;
 use super::scheme::MANDATE_REFERENCE;
+use crate::paging::vat_rows;
 
 /// What the file gives at one kernel.
 pub struct Wanted<'a> {
     pub vats: BTreeMap<&'a String, &'a Vat>,
     /// With their takers.
     pub references: BTreeMap<&'a String, (&'a Reference, BTreeSet<KernelId>)>,
-    /// At a hub, the names of its banks.
-    pub banks: BTreeSet<&'a String>,
+    /// At a hub, the address of each bank, by its name.
+    pub banks: BTreeMap<String, String>,
     /// At a bank, its mandate's name and the hubs that it is for.
     hubs: Option<(&'a str, Vec<KernelId>)>,
 }
@@ -34,10 +35,13 @@ impl<'a> Wanted<'a> {
         let takers =
             |to: &[String]| to.iter().filter(|it| *it != kernel).map(|name| file.members[name]).collect();
         let references = file.references.iter().filter(|it| it.kernel == kernel);
+        let banks = file.banks.iter().filter(|_| file.has_hub_at(kernel));
         Self {
             vats: file.vats.iter().filter(|it| it.kernel == kernel).map(|it| (&it.name, it)).collect(),
             references: references.map(|it| (&it.name, (it, takers(&it.to)))).collect(),
-            banks: file.banks.iter().filter(|_| file.has_hub_at(kernel)).map(|it| it.name()).collect(),
+            banks: banks
+                .map(|it| (it.name().clone(), format!("{}/bank", file.members[&it.kernel])))
+                .collect(),
             hubs: file.bank_at(kernel).map(|it| (it.mandate(), file.hub_kernels())),
         }
     }
@@ -55,7 +59,8 @@ struct Revocation {
     object: u64,
     gift: Gift,
     root: Ref,
-    method: &'static str,
+    /// It is the teller of a connection that a bank needs, which `revoke_given` would end too.
+    keeps_connection: bool,
     what: String,
     /// What to say if the vat leaves it in force.
     declined: String,
@@ -115,7 +120,7 @@ impl Part<'_> {
     }
 
     pub async fn take_back(&mut self, pass: Pass) -> Result<()> {
-        let (wanted, mut revocations) = (self.wanted, Vec::new());
+        let (wanted, mut revocations, mut needed) = (self.wanted, Vec::new(), None);
         let ((names, open), vats) = (self.survey().await?, self.operator.admin.vats().await?);
         let untraced = self.note_successors(&names, &vats).await?;
         self.given.save(self.operator).await?;
@@ -151,13 +156,20 @@ impl Part<'_> {
             } else if let Some(why) = untraced.get(&object) {
                 self.wait(format!("{what}, and {why}. Revoke that by hand, and apply with --keep {label}."));
             } else if !self.failed.contains(&revoking(label)) {
-                revocations.extend(self.plan_revocation(object, gift, names, &vats, what).await?);
+                if needed.is_none() {
+                    needed = Some(self.needed_connections(&vats).await?);
+                }
+                let is_needed = self.connects_one_of(needed.iter().flatten(), &gift).await?;
+                let planned = self.plan_revocation(object, gift, names, &vats, what).await?;
+                revocations.extend(planned.map(|it| Revocation { keeps_connection: is_needed, ..it }));
             }
         }
         // Each takes effect before its answer comes, which may wait for a directory.
         let client = self.client.clone();
-        let revoke =
-            async |it: &Revocation| client.call::<IgnoredAny>(it.root, it.method, &(it.gift.url,)).await;
+        let revoke = async |it: &Revocation| {
+            let method = if it.keeps_connection { "revoke_teller" } else { "revoke_given" };
+            client.call::<IgnoredAny>(it.root, method, &(it.gift.url,)).await
+        };
         let answers = join_all(revocations.iter().map(revoke)).await;
         for (revocation, answer) in revocations.into_iter().zip(answers) {
             self.end_revocation(revocation, answer.err()).await?;
@@ -220,22 +232,31 @@ impl Part<'_> {
             && gift.to.iter().all(|it| hubs.contains(it))
     }
 
-    /// Whether it is the teller of a connection that one of the file's banks needs. `revoke_given` would end that too.
-    async fn connects_a_bank(&self, gift: &Gift, root: Ref) -> Result<bool> {
-        if gift.vat.as_deref() != Some("escrow") {
-            return Ok(false);
+    /// The names of the file's banks, both in the file and at this kernel's hub.
+    async fn needed_connections(&self, vats: &[VatInfo]) -> Result<BTreeSet<String>> {
+        let (mut names, banks): (BTreeSet<_>, BTreeSet<_>) = self.wanted.banks.clone().into_iter().unzip();
+        if !banks.is_empty() && vats.iter().any(|it| it.name == "hub") {
+            for member in vat_rows(&self.client, self.operator.admin.root("hub").await?, "members").await? {
+                let (name, bank): (String, String) = serde_json::from_value(member)?;
+                names.extend(banks.contains(&bank).then_some(name));
+            }
         }
+        Ok(names)
+    }
+
+    /// Whether it is the teller that `connect` gave for one of these.
+    async fn connects_one_of(&self, names: impl Iterator<Item = &String>, gift: &Gift) -> Result<bool> {
         // The last call is this one's, unless the file has gone on to another.
         let call = self
             .given
             .calls
             .get(&gift.reference)
             .filter(|_| !self.wanted.references.contains_key(&gift.reference));
-        for name in self.wanted.banks.iter().filter(|name| call.is_none_or(|it| it.args[0] == ***name)) {
-            match self.client.read(root, "outlasts_connect", &json!([gift.url, name, null])).await {
-                Ok(false) => {}
-                Err(error) if error.code == Code::NoSuchMethod => break,
-                answer => return Ok(answer?),
+        let is_escrows = gift.vat.as_deref() == Some("escrow");
+        for name in names.filter(|name| is_escrows && call.is_none_or(|it| it.args[0] == **name)) {
+            let escrow = self.operator.admin.root("escrow").await?;
+            if self.client.read(escrow, "outlasts_connect", &json!([gift.url, name, null])).await? {
+                return Ok(true);
             }
         }
         Ok(false)
@@ -333,8 +354,6 @@ impl Part<'_> {
         {
             return Ok(None);
         }
-        let root = self.operator.admin.root(name).await?;
-        let method = if self.connects_a_bank(&gift, root).await? { "revoke_teller" } else { "revoke_given" };
         // First, since an origin whose object has been revoked is never renewed.
         let mut origins = Vec::new();
         for name in names.iter().filter(|_| !was_broken) {
@@ -343,7 +362,17 @@ impl Part<'_> {
             given::set_origin(self.operator, name, cleared).await?;
             origins.push((name.clone(), origin));
         }
-        Ok(Some(Revocation { object, gift, root, method, what, declined, was_broken, origins }))
+        let root = self.operator.admin.root(name).await?;
+        Ok(Some(Revocation {
+            object,
+            gift,
+            root,
+            keeps_connection: false,
+            what,
+            declined,
+            was_broken,
+            origins,
+        }))
     }
 
     async fn end_revocation(&mut self, revocation: Revocation, error: Option<Error>) -> Result<()> {

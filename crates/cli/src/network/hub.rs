@@ -1,7 +1,5 @@
 //! A hub's part of a scheme: its links to the other hubs, and its members.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
@@ -56,7 +54,7 @@ fn listed(names: &[&str]) -> String {
 impl Part<'_> {
     pub async fn run_hub(&mut self, file: &NetworkFile) {
         let (Some(&hub), Some(&escrow)) = (self.held.get("hub"), self.held.get("escrow")) else { return };
-        self.attempt("admitting banks".into(), async |part| part.admit(file, hub, escrow).await).await;
+        self.attempt("admitting banks".into(), async |part| part.admit(hub, escrow).await).await;
         self.attempt("linking the hubs".into(), async |part| part.link(file, hub).await).await;
     }
 
@@ -74,11 +72,9 @@ impl Part<'_> {
         Ok(())
     }
 
-    async fn standings(&self, file: &NetworkFile, hub: Ref, escrow: Ref) -> Result<Vec<Standing>, Error> {
-        let banks =
-            file.banks.iter().map(|it| (it.name().clone(), format!("{}/bank", file.members[&it.kernel])));
+    async fn standings(&self, hub: Ref, escrow: Ref) -> Result<Vec<Standing>, Error> {
         let mut standings = Vec::new();
-        for banks in Vec::from_iter(BTreeMap::from_iter(banks)).chunks(AT_ONCE) {
+        for banks in Vec::from_iter(self.wanted.banks.clone()).chunks(AT_ONCE) {
             let names = Vec::from_iter(banks.iter().map(|it| &it.0));
             let admissions: Vec<Admission> = self.client.read(hub, "admissions", &(banks,)).await?;
             let disconnected: Vec<bool> = self.client.read(escrow, "disconnected", &(names,)).await?;
@@ -94,8 +90,8 @@ impl Part<'_> {
     }
 
     /// If the hub would refuse one of the file's banks, no member changes.
-    async fn admit(&mut self, file: &NetworkFile, hub: Ref, escrow: Ref) -> Result<()> {
-        let standings = match self.standings(file, hub, escrow).await {
+    async fn admit(&mut self, hub: Ref, escrow: Ref) -> Result<()> {
+        let standings = match self.standings(hub, escrow).await {
             Err(error) if error.code == Code::NoSuchMethod => {
                 self.wait(
                     "the vats escrow and hub cannot say how their banks stand; see `vatkeep vat upgrade`."
@@ -121,7 +117,7 @@ impl Part<'_> {
 
         let mut leaving = Vec::new();
         for (name, is_admitted) in self.given.admitted.clone() {
-            if is_admitted && !self.wanted.banks.contains(&name) {
+            if is_admitted && !self.wanted.banks.contains_key(&name) {
                 if self.apply.keep.contains(&name) {
                     self.given.admitted.remove(&name);
                 } else if self

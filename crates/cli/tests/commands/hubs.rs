@@ -12,6 +12,8 @@ use vatkeep_local::{Network, Options, Program};
 use crate::harness::{At, VATKEEP, Workshop, eventually, share_code};
 use crate::network_file::entry;
 
+mod edits;
+
 const DIRECTORY: usize = 0;
 const HUBS: [usize; 2] = [1, 2];
 const BANKS: [usize; 3] = [3, 4, 5];
