@@ -5,7 +5,10 @@ import type { Ref } from "./values.js";
 
 const WIDE = new Set("account amount balance held incoming net paid_today doubtful payment day".split(" "));
 
-/** Accounts and amounts in its results are always `bigint`, since a sum that mixes the two kinds throws. */
+/**
+ * Accounts and amounts in its results are always `bigint`, and deadlines always `number`, since a sum that mixes
+ * the two kinds throws. A deadline past the last safe integer is given as that.
+ */
 export abstract class Typed {
   constructor(
     readonly client: Client,
@@ -30,6 +33,8 @@ function widen<T>(value: T): T {
   if (typeof value !== "object" || value === null || value instanceof Uint8Array) return value;
   for (const [name, field] of Object.entries(value)) {
     if (typeof field === "number" && WIDE.has(name)) Object.assign(value, { [name]: BigInt(field) });
+    else if (typeof field === "bigint" && name === "deadline")
+      Object.assign(value, { deadline: Number.MAX_SAFE_INTEGER });
     else widen(field);
   }
   return value;

@@ -2,6 +2,7 @@ package vatkeep;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.math.BigInteger;
 import java.util.List;
 
@@ -119,7 +120,8 @@ public record Bank(Client client, Ref ref) {
   /** One from an account of this bank. The fields after its amount may be null. */
   public record Payment(
       String id, Outcome outcome, long account, Ledger.Party payee, long amount, String reference,
-      String name, Long deadline, Integer priority, String code, String reason) {}
+      String name, @JsonDeserialize(using = Deadline.class) Long deadline, Integer priority,
+      String code, String reason) {}
 
   /** Part of a listing. Pass next back for the rest. */
   public record Payments(List<Payment> rows, String next) {}

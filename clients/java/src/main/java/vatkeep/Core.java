@@ -2,6 +2,8 @@ package vatkeep;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import java.math.BigInteger;
 import java.util.List;
 
 /** Typed methods for what a bank's core method gives. What its payer gives has only pay. */
@@ -45,14 +47,15 @@ public record Core(Client client, Ref ref) {
 
   /** The bank is the other one, and the account is the ledger's that pays. */
   public record Payment(
-      String key, Direction direction, State state, String id, String bank, long account,
-      long amount, long deadline, String code, String reason, Details details) {}
+      String key, Direction direction, State state, String id, String bank, BigInteger account,
+      long amount, @JsonDeserialize(using = Deadline.class) long deadline, String code,
+      String reason, Details details) {}
 
   /** Its key and event may come again. With no deadline, it is money that moved with no offer. */
   public record Row(
       long number, long at, String key, Direction direction, State event, String id, String bank,
-      long account, long amount, Long deadline, String code, String reason, String reference,
-      Details details) {}
+      BigInteger account, long amount, @JsonDeserialize(using = Deadline.class) Long deadline,
+      String code, String reason, String reference, Details details) {}
 
   /** With lastShared, the bank has been restored: answer again each offer that has no end. */
   public record Page(
