@@ -49,6 +49,7 @@ OPERATIONS = {
     ),
     "pin": client.pin,
     "revoke": client.revoke,
+    "restored": lambda: client.restored and {"from": client.restored.from_ms, "at": client.restored.at_ms},
     "new_id": new_id,
     "open_accounts": lambda ledger, *rest: Ledger(client, ledger).open_accounts(*rest),
     "mandate": lambda ledger, last, limit: Ledger(client, ledger).mandate(

@@ -169,6 +169,26 @@ def test_a_repeat_whose_key_a_restore_has_lost_is_in_doubt_and_does_not_run(kern
     assert [other.call(probe, "add", 1), other.call(probe, "add", 1, key="new")] == [2, 3]
 
 
+def test_a_caller_can_tell_that_a_result_may_be_of_a_second_run(kernel, language, tmp_path):
+    first, probe = Driver(kernel, language, kernel.addresses()), kernel.deploy_probe()
+    kernel.operate(0, "backup", tmp_path / "saved")
+    began_ms = 1000 * time.time()
+    assert [first.call(probe, "add", 1), first.call(probe, "add", 1, key="own")] == [1, 2]
+    ended_ms = 1000 * time.time()
+    assert first.do("restored") is None
+
+    kernel.restore(0, tmp_path / "saved")
+
+    second = Driver(kernel, language, kernel.addresses())
+    assert second.call(probe, "add", 1, key="own") == 1
+    restored = second.do("restored")
+    assert restored["from"] <= ended_ms
+    assert began_ms <= restored["at"]
+    with fails("Rejected NoSuchMethod"):
+        first.call(probe, "none")
+    assert first.do("restored") == restored
+
+
 def test_a_payment_whose_key_a_restore_has_lost_reaches_the_escrow_again(tmp_path, language):
     with Cluster(tmp_path, kernels=3) as cluster:
         banks = Banks(cluster, language, 1, 100)

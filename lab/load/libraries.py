@@ -24,14 +24,19 @@ class Libraries:
 
     def ask(self, language: str, target: Ref, method: str, *args: Any, key: str | None) -> dict:
         """Calls once, and leaves any repeats to the library. Returns a body like the port's."""
-        with self.lock:
-            answer = self.drivers[language].begin(
-                "call", *loads(json.dumps([target, method, args, key]).encode())
-            )
         try:
-            body = {"result": answer.result()}
+            body = {
+                "result": self.do(language, "call", *loads(json.dumps([target, method, args, key]).encode()))
+            }
         except Failed as failure:
             _, code, effect, message = str(failure).split(" ", 3)
             error = {"code": code, "effect": effect, "message": message, "retry": False}
             body = {"error": error | {"data": failure.data}}
+        if restored := self.do(language, "restored"):
+            body["restored"] = restored
         return json.loads(dumps(body))
+
+    def do(self, language: str, *line: Any) -> Any:
+        with self.lock:
+            answer = self.drivers[language].begin(*line)
+        return answer.result()

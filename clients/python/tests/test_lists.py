@@ -5,8 +5,9 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -85,6 +86,52 @@ def test_calls_that_were_open_when_their_kernel_died_share_one_time_limit(tmp_pa
 
 
 @contextmanager
+def waiting_port(breaks: bool) -> Iterator[str]:
+    """It echoes each call but those that say "wait". Its first stream may break at a ping."""
+    streams: list[None] = []
+
+    class Port(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            if not self.path.startswith("/v1/stream"):
+                return
+            streams.append(None)
+            self.wfile.write(b"HTTP/1.1 101 -\r\n\r\n")
+            with suppress(OSError):
+                for line in map(json.loads, self.rfile):
+                    if line["op"] == "ping" and breaks and len(streams) == 1:
+                        return
+                    if line.get("args") != ["wait"]:
+                        answer = {"result": line["args"][0]} if "args" in line else {"done": True}
+                        self.wfile.write(json.dumps({"id": line["id"], **answer}).encode() + b"\n")
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            time.sleep(0.2)
+            self.wfile.write(b'HTTP/1.0 202 -\r\n\r\n{"pending": true}')
+
+    with serving(Port) as address:
+        yield address
+
+
+@pytest.mark.parametrize("breaks", [False, True])
+def test_calls_that_wait_hold_up_no_other_of_their_list(breaks: bool) -> None:
+    words = ["first", *["wait"] * (2500 if breaks else 5000), *map(str, range(100))]
+    with waiting_port(breaks) as address, Client(address, timeout_s=3) as client:
+        answers = client.call_all(Ref("0" * 32), "echo", [(it,) for it in words])
+    assert ["wait" if isinstance(it, OutcomeUnknown) and it.key else it for it in answers] == words
+
+
+@contextmanager
+def serving(handler: type[BaseHTTPRequestHandler]) -> Iterator[str]:
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as port:
+        threading.Thread(target=port.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield f"127.0.0.1:{port.server_port}"
+        finally:
+            port.shutdown()
+
+
+@contextmanager
 def full_port(first_effect: str | None) -> Iterator[str]:
     """It refuses every call. Its stream gives that effect, or breaks once it has read a call."""
 
@@ -103,12 +150,8 @@ def full_port(first_effect: str | None) -> Iterator[str]:
             body = json.dumps(refusal("did_not_run")).encode()
             self.wfile.write(b"HTTP/1.0 429 -\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Port) as port:
-        threading.Thread(target=port.serve_forever, args=(0.01,), daemon=True).start()
-        try:
-            yield f"127.0.0.1:{port.server_port}"
-        finally:
-            port.shutdown()
+    with serving(Port) as address:
+        yield address
 
 
 @pytest.mark.parametrize("first_effect", [None, "in_doubt"])

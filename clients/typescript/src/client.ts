@@ -1,6 +1,7 @@
 import type { ConnectionOptions } from "node:tls";
 
 import { Doubts } from "./ages.js";
+import type { Restored } from "./connection.js";
 import { unsent } from "./errors.js";
 import { newKey } from "./ids.js";
 import { Leader } from "./leader.js";
@@ -52,6 +53,14 @@ export class Client {
   static forUrl(url: string, options?: ClientOptions): [Client, Ref] {
     const ref = new Ref(url);
     return [new Client(url, options), ref];
+  }
+
+  /**
+   * The last restore that an answer to this client has named. If a call's key was first used within it, an
+   * earlier try may have run and had another answer. It is set before that call settles.
+   */
+  get restored(): Restored | undefined {
+    return this.#route.restored;
   }
 
   /** Calls a method under a fresh idempotency key, and gives its result. */

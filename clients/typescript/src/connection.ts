@@ -21,7 +21,13 @@ export interface Answer {
   pending?: boolean;
   error?: Failure;
   /** The kernel was restored lately, and may have lost an earlier try under this key. */
-  restored?: unknown;
+  restored?: Restored;
+}
+
+/** A kernel has lost the keys that were first used between these times, which are milliseconds since 1970. */
+export interface Restored {
+  from: number;
+  at: number;
 }
 
 export class Connection {

@@ -8,7 +8,7 @@
  */
 
 import type { Doubts } from "./ages.js";
-import { Connection, type Answer } from "./connection.js";
+import { Connection, type Answer, type Restored } from "./connection.js";
 import { isBackpressure, isOutcome, isTurnedAway, OutcomeUnknown, Refused, Rejected } from "./errors.js";
 import type { Failure, VatkeepError } from "./errors.js";
 import type { Leader } from "./leader.js";
@@ -33,6 +33,7 @@ export interface Route {
   leader: Leader;
   refused: Room;
   doubts: Doubts;
+  restored?: Restored;
 }
 
 export class Tries {
@@ -66,6 +67,7 @@ export class Tries {
         return () => (wasHeld = connection.cancel(id));
       });
       if (wasHeld) throw this.judge(this.#stopped!);
+      if (answer?.restored) this.route.restored = answer.restored;
       const failure = answer?.error;
       if (answer && !failure) return answer;
       this.#isDoubted ||= !failure || (failure.effect !== "did_not_run" && !isTurnedAway(failure));

@@ -47,6 +47,7 @@ const operations = {
   is_pending: async (target, key) => (await lookUp(target, key, false)) === PENDING,
   pin: (url) => client.pin(url),
   revoke: (url) => client.revoke(url),
+  restored: () => client.restored,
   new_id: newId,
   open_accounts: (ledger, ...rest) => new Ledger(client, ledger).openAccounts(...rest),
   mandate: (ledger, last, limit) => new Ledger(client, ledger).mandate("hub", { debit: [[1, last]], limit }),

@@ -111,7 +111,14 @@ pub struct AnswerLine {
     #[serde(default)]
     pub pending: bool,
     /// The kernel was restored lately, and may have lost an earlier try under this key.
-    pub restored: Option<serde::de::IgnoredAny>,
+    pub restored: Option<Restored>,
+}
+
+/// A kernel has lost the keys that were first used between these times, which are milliseconds since 1970.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
+pub struct Restored {
+    pub from: u64,
+    pub at: u64,
 }
 
 fn even_if_null<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Json>, D::Error> {

@@ -159,6 +159,7 @@ impl Line {
             "is_pending" => Json::of(&client.promise::<Json>(self.arg(0)).await?.is_none()),
             "pin" => Json::of(&client.pin(self.arg(0)).await?),
             "revoke" => Json::of(&client.revoke(self.arg(0)).await?),
+            "restored" => Json::of(&client.restored()),
             "new_id" => Json::of(&new_id()),
             "open_accounts" => {
                 Json::of(&self.ledger().open_accounts(self.arg(1), self.arg(2), self.arg(3)).await?)

@@ -6,11 +6,15 @@
 //! restored meanwhile takes a retry for a first try. A kernel that was restored lately cannot speak for a key
 //! that the caller chose.
 
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
-use vatkeep_api::{Code, Effect, Error, Json, Ref};
+use vatkeep_api::{Code, Effect, Error, Json, Ref, stream::Restored};
 
 use crate::{
     Address, Answer, Connection, Reply, Request, Trust,
@@ -42,6 +46,7 @@ impl Default for Options {
 pub struct Client {
     leader: Arc<Leader>,
     refused: Arc<Refused>,
+    restored: Arc<Mutex<Option<Restored>>>,
     /// With none, repeats carry no age.
     doubts: Option<Arc<Doubts>>,
     timeout: Option<Duration>,
@@ -59,6 +64,7 @@ impl Client {
         Self {
             leader: Leader::new(addresses.to_vec(), options.trust),
             refused: Arc::default(),
+            restored: Arc::default(),
             doubts: Some(Arc::default()),
             timeout: options.timeout,
             traceparent: None,
@@ -85,6 +91,18 @@ impl Client {
     /// call's key, it runs again, where another fails as [`Code::KeyLost`].
     pub fn repeatable(&self) -> Self {
         Self { doubts: None, ..self.clone() }
+    }
+
+    /// The last restore that an answer to this client has named. If a call's key was first used within it, an earlier try may have
+    /// run and had another answer. It is set before that call returns.
+    pub fn restored(&self) -> Option<Restored> {
+        *self.restored.lock().expect("nothing panics under this lock")
+    }
+
+    fn note_restore(&self, connection: &Connection) {
+        if let Some(restored) = connection.restored() {
+            *self.restored.lock().expect("nothing panics under this lock") = Some(restored);
+        }
     }
 
     /// Calls a method under a fresh key. `args` is a tuple, such as `&()`, `&(5,)` or `&("alice", 5)`.
@@ -181,7 +199,10 @@ impl Client {
 
     /// Sends a request once, to the copy that is serving, and waits for its answer with no time limit.
     pub async fn attempt(&self, request: &Request) -> Result<Reply, Error> {
-        self.connection().await.map_err(|error| request.not_sent(error))?.send(request).await
+        let connection = self.connection().await.map_err(|error| request.not_sent(error))?;
+        let answer = connection.send(request).await;
+        self.note_restore(&connection);
+        answer
     }
 
     /// Sends a request until it gets a final answer or the time limit passes. A call with no key is not sent again
@@ -239,6 +260,7 @@ impl Client {
                     tries.age.sent = Some(FirstTry::now());
                     let open = tries.open.insert(connection.send_try(request, traceparent.as_deref(), first));
                     let answer = poll_fn(|context| open.poll_try(context)).await;
+                    self.note_restore(&connection);
                     let sent = tries.age.sent.take();
                     tries.open = None;
                     tries.may_be_lost |=

@@ -6,7 +6,7 @@
 use std::{
     mem,
     pin::Pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -19,7 +19,7 @@ use tokio::{
 };
 use vatkeep_api::{
     Code, Effect, Error, MAX_REQUEST_BYTES,
-    stream::{AnswerLine, Op, RequestLine},
+    stream::{AnswerLine, Op, RequestLine, Restored},
 };
 
 use crate::{
@@ -57,6 +57,8 @@ struct Shared {
     has_open: Notify,
     greeting: Greeting,
     is_relayed: bool,
+    /// No stream outlasts a restore.
+    restored: OnceLock<Restored>,
     /// See [`Connection::doubts`].
     is_doubted: watch::Sender<bool>,
     is_closed: watch::Sender<bool>,
@@ -103,6 +105,7 @@ impl Connection {
             has_open: Notify::new(),
             greeting,
             is_relayed: ask == Ask::Relayed,
+            restored: OnceLock::new(),
             is_doubted: watch::Sender::new(false),
             is_closed: watch::Sender::new(false),
         });
@@ -133,6 +136,11 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         *self.shared().is_closed.borrow()
+    }
+
+    /// The restore that this stream's answers have named. See [`Client::restored`](crate::Client::restored).
+    pub fn restored(&self) -> Option<Restored> {
+        self.shared().restored.get().copied()
     }
 
     /// A ping has gone unanswered.
@@ -286,6 +294,7 @@ impl Shared {
             for end in memchr::memchr_iter(b'\n', &buffer[old..]).map(|at| old + at) {
                 match serde_json::from_slice(&buffer[start..end]) {
                     Ok(AnswerLine { id: Some(id), result, error, pending, restored }) => {
+                        restored.inspect(|it| _ = self.restored.set(*it));
                         let error =
                             error.map(if restored.is_some() { Failure::AfterRestore } else { Failure::Sent });
                         let no_value = if pending { Reply::Pending } else { Reply::Done };

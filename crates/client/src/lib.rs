@@ -36,5 +36,5 @@ pub use client::{Client, Options};
 pub use connection::{Answer, Connection};
 pub use dial::Trust;
 pub use request::{Reply, Request};
-pub use vatkeep_api::{Bytes, Code, Effect, Error, Json, Ref, node};
+pub use vatkeep_api::{Bytes, Code, Effect, Error, Json, Ref, node, stream::Restored};
 pub use vatkeep_requests::admin as kernel;

@@ -1,6 +1,6 @@
 """The Python client for Vatkeep kernels."""
 
-from ._ages import new_key
+from ._ages import Restored, new_key
 from ._client import PENDING, Client, Pending
 from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
 from ._values import Pairs, Ref
@@ -16,5 +16,6 @@ __all__ = [
     "Ref",
     "Refused",
     "Rejected",
+    "Restored",
     "new_key",
 ]

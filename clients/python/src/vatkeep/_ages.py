@@ -8,6 +8,7 @@ import re
 import time
 import uuid
 from collections import OrderedDict
+from typing import NamedTuple
 
 _MOST_KEYS = 100_000
 # A key that is younger was made for this call.
@@ -18,6 +19,13 @@ _DATED = re.compile("([0-9a-f]{12})7[0-9a-f]{19}")
 def new_key() -> str:
     """A fresh idempotency key: a version 7 UUID with no hyphens. Keys sort as they were made."""
     return f"{time.time_ns() // 1_000_000:012x}7{uuid.uuid4().hex[13:]}"
+
+
+class Restored(NamedTuple):
+    """A kernel has lost the keys that were first used between these milliseconds since 1970."""
+
+    from_ms: int
+    at_ms: int
 
 
 class Doubts:

@@ -14,7 +14,7 @@ from enum import Enum
 from typing import Any, Final
 from urllib.parse import quote, urlencode
 
-from ._ages import Doubts, new_key
+from ._ages import Doubts, Restored, new_key
 from ._errors import Effect, Error, OutcomeUnknown, Refused, Rejected
 from ._pace import Holding, Room
 from ._stream import PORTION_BYTES, try_all
@@ -60,6 +60,9 @@ class Client:
     second; `None` waits for ever. `tls` says whom to trust at `https` addresses; the default is the system's
     authorities, and those in the file that `VATKEEP_CA` names. `traceparent` gives the W3C header of the
     code that calls, if any, so that each call joins its trace.
+
+    `restored` is the last restore that an answer to this client has named. If a call's key was first used
+    within it, an earlier try may have run and had another answer. It is set before that call returns.
     """
 
     def __init__(
@@ -74,6 +77,7 @@ class Client:
         self._holding, self._refused = PerProcess(Holding), PerProcess(Room)
         self._doubts = Doubts()
         self.timeout_s = timeout_s
+        self.restored: Restored | None = None
         self._traceparent = traceparent
 
     @classmethod
@@ -108,21 +112,23 @@ class Client:
         """Makes a `repeatable` call with each list of arguments, thousands at a time and in any order.
 
         Returns each one's result, or the `Error` that `call` would have raised. Each is tried first over a
-        stream. If that gives no result, it is repeated by itself under the same key, for up to `timeout_s`.
-        Once so long passes with no outcome, no more are repeated. If none had one, the rest are not sent.
+        stream, where one that waits holds up no other. If that try fails, it is repeated by itself under the
+        same key, for up to `timeout_s`. Once so long passes with no outcome, no more are repeated. If the
+        kernel served none of a stream's calls in either way, the rest are not sent.
         """
         results: list[Any] = []
-        tried: dict[int, tuple[str, bytes]] = {}
+        made: dict[int, tuple[str, bytes]] = {}
         long: list[int] = []
         failed: dict[int, bool] = {}
         heard, is_late = 0.0, False
+        timeout_s = math.inf if self.timeout_s is None else self.timeout_s
         parent = self._traceparent() if self._traceparent else None
         head = dumps({"op": "call", "ref": target.token, "method": method, "traceparent": parent})[:-1]
 
         def lines() -> Iterator[tuple[int, bytes]]:
             for number, args in enumerate(calls):
                 try:
-                    key, body = tried[number] = new_key(), dumps(args)
+                    key, body = made[number] = new_key(), dumps(args)
                 except (TypeError, ValueError) as error:
                     results.append(_unanswered("BadRequest", str(error), None, False))
                     continue
@@ -134,7 +140,7 @@ class Client:
 
         def repeat(number: int) -> None:
             nonlocal heard, is_late
-            (key, body), was_sent = tried[number], number not in long
+            (key, body), was_sent = made[number], number not in long
             if is_late:
                 results[number] = _unanswered("TimedOut", why, key, was_sent)
                 return
@@ -150,19 +156,22 @@ class Client:
                 results[number] = error
             if not isinstance(results[number], Refused | OutcomeUnknown):
                 heard = time.monotonic()
-            elif self.timeout_s is not None and time.monotonic() - heard >= self.timeout_s:
+            elif time.monotonic() - heard >= timeout_s:
                 is_late = True
 
         unsent = lines()
         why = f"no call of its list had an outcome within {self.timeout_s} s"
         while True:
             with self._transport.own_link() as link:
-                failed = try_all(link, unsent, results)
-            if not failed and not long:
+                tried = try_all(link, unsent, results, timeout_s)
+            for it in tried.overdue:
+                results[it] = _unanswered("TimedOut", f"no outcome within {timeout_s} s", made[it][0], True)
+            if not (failed := tried.failed) and not long:
                 return results
             heard, is_late = time.monotonic(), False
             for_each(repeat, [*failed, *long], _REPEATS_AT_ONCE)
-            if is_late and failed and all(isinstance(results[it], Refused | OutcomeUnknown) for it in failed):
+            has_none = failed and all(isinstance(results[it], Refused | OutcomeUnknown) for it in failed)
+            if is_late and has_none and not tried.was_served:
                 list(unsent)
                 return [_unanswered("TimedOut", why, None, False) if it is PENDING else it for it in results]
             long.clear()
@@ -245,6 +254,9 @@ class Client:
             if is_prompt:
                 holding.time_try(began, wait_s if wait else 0, allowed_s)
             status, answer = self._transport.exchange(verb, path, body, allowed_s, parent, first)
+            match answer.get("restored"):
+                case {"from": int(from_ms), "at": int(at_ms)}:
+                    self.restored = Restored(from_ms, at_ms)
             if key and is_aged and first is None and _may_have_run(status, answer):
                 first = began
                 if is_given:

@@ -76,6 +76,15 @@ public final class Client implements AutoCloseable {
     return new Client(route, traceparent, true);
   }
 
+  /**
+   * The last restore that an answer to this client has named, or null. If a call's key was first
+   * used within it, an earlier try may have run and had another answer. It is set before that
+   * call's reply completes.
+   */
+  public Restored restored() {
+    return route.restored;
+  }
+
   /** Calls a method under a fresh idempotency key. */
   public <T> Reply<T> call(Class<T> type, Ref target, String method, Object... args) {
     return request(callLine(target, Ids.newKey(), method, args), false, type);

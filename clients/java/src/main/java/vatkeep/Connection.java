@@ -29,7 +29,7 @@ final class Connection {
   private static final byte[] CANCEL = Values.encode(Map.of("op", "cancel"));
 
   /** With restored, the kernel may have lost an earlier try under the request's key. */
-  record Answer(Long id, JsonNode result, Boolean pending, Failure error, JsonNode restored) {}
+  record Answer(Long id, JsonNode result, Boolean pending, Failure error, Restored restored) {}
 
   /** The request is a JSON object, to which the ID is added. */
   private record Line(long id, byte[] request) {}

@@ -31,6 +31,7 @@ final class Tries {
 
   /** What a client's requests share. */
   static final class Route {
+    volatile Restored restored;
     private final Leader leader;
     private final long timeoutMs;
     private final Room refused = new Room(5);
@@ -129,6 +130,9 @@ final class Tries {
   }
 
   private void answered(Connection.Answer given) {
+    if (given.restored() != null) {
+      route.restored = given.restored();
+    }
     Failure failure = given.error();
     if (failure == null) {
       end();

@@ -74,6 +74,7 @@ final class Driver {
       case "is_pending" -> client.isPending(ref(0), text(1));
       case "pin" -> client.pin(ref(0));
       case "revoke" -> client.revoke(ref(0));
+      case "restored" -> CompletableFuture.completedFuture(client.restored());
       case "new_id" -> CompletableFuture.completedFuture(Ids.next());
       case "open_accounts" -> ledger().openAccounts(number(1), (int) number(2), number(3));
       case "mandate" -> ledger().mandate("hub", new Ledger.MandateTerms(upTo(1), null, number(2)));
