@@ -92,8 +92,8 @@ It was on `c07bd487`, after the last change of behaviour, and took six minutes o
 Both failures are faults of the judge, and a second reader agrees.
 
 - **912.** 142 lines had no balance. All were written during a restore of their own bank that kept its incarnation. That is a recovery, as documented, but the judge counted only restores that lose history. It now excuses that bank's lines for as long as such a restore lasts, and the same record passes.
-  A repeat of the seed showed the same oversight in "only a restore makes a past balance unknown", which is unchanged.
-- **913.** 98 calls of a core got "a deadline is at most an hour away", an error that does not say whether to repeat. Its bank's clock had been set back an hour. None repeated a payment that had been answered, so each is a refusal of bad input, for which nothing more is promised. The judge is unchanged.
+  A repeat of the seed showed the same oversight in "only a restore makes a past balance unknown". That now allows such a restore too, but only for a time within the span of one of that account's lines.
+- **913.** 98 calls of a core got "a deadline is at most an hour away", an error that does not say whether to repeat. Its bank's clock had been set back an hour. None repeated a payment that had been answered, so each is a refusal of bad input, for which nothing more is promised. The judge now allows that error only if the deadline was over an hour ahead of the bank's clock as the fault had set it, and the order had not been answered before.
 
 Earlier commits also passed `--tight`, `long`, four copies and the storm `compounds`.
 

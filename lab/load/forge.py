@@ -57,13 +57,17 @@ class Record:
         line = next(it for it in bank["lines"] if it["account"] == account and it["amount"] < 0)
         line["id"], queue[-1]["id"] = queue[-1]["id"], line["id"]
 
+    def shown_lines(self) -> list[dict]:
+        """North's, wherever the record has them."""
+        pages = (result(it) for it in self.events if (it.get("kernel"), it.get("vat")) == ("north", "feed"))
+        copies = [*self.state["banks"]["north"]["statements"].values(), *(it["rows"] for it in pages if it)]
+        return [it for rows in (self.lines(), *copies) for it in rows]
+
     def restore(self) -> list[dict]:
         """As if north had at last been restored to its first backup, and had got each line back."""
         loss = {"e": "loss", "kernel": "north", "since": self.events[0]["t0"], "t0": self.state["t0"]}
         self.events.append(loss | {"t1": self.state["t0"]})
-        pages = (result(it) for it in self.events if (it.get("kernel"), it.get("vat")) == ("north", "feed"))
-        copies = [*self.state["banks"]["north"]["statements"].values(), *(it["rows"] for it in pages if it)]
-        for line in (it for rows in (self.lines(), *copies) for it in rows if it["id"]):
+        for line in (it for it in self.shown_lines() if it["id"]):
             line["balance"] = None
         return [it for it in self.lines() if it["id"]]
 
@@ -99,6 +103,36 @@ class Record:
         repeat = {"t0": end + 1, "t1": end + 2, "body": {"result": None} | body}
         repeat |= {"language": language} if language else {}
         self.events.append(self.op("pay", at_north) | repeat)
+
+    def strike(self, kind: str, op: dict, **fields: Any) -> None:
+        """A fault at a call's kernel, for as long as that call took."""
+        span = {"t0": op["t0"], "t1": op["t1"]}
+        self.events.append({"e": "fault", "kind": kind, "kernels": [op["kernel"]], **span, **fields})
+
+    def lose_a_time(self, off_ms: int = 0, **fields: Any) -> None:
+        """A restore that keeps its incarnation gives a line a span, and a past balance is then unknown."""
+        line = next(it for it in self.lines() if it["id"])
+        head = next(it for it in self.events if it["e"] == "head")
+        moment = head["t0"] + (line["at"] - head["wall"]) / 1000
+        for copy in (it for it in self.shown_lines() if it["number"] == line["number"]):
+            copy["between"] = [line["at"] - 1, line["at"] + 1]
+        read = {"key": "forged", "args": [line["account"], line["at"] + off_ms], "t0": moment, "t1": moment}
+        read["body"] = threw("a restore has lost the time", data={"code": "time_unknown", "repeat": False})
+        self.events.append(op := self.op("balance_at", at_north) | read | fields)
+        self.strike("same_backup", op | {"kernel": "north"})
+
+    def refuse_a_deadline(self, lead_ms: int = -3_600_000, is_repeat: bool = False) -> None:
+        paid = self.op("pay", by_core("committed"))
+        terms = paid["args"][0] | {"deadline": paid["wall"] + 500} | ({} if is_repeat else {"id": "forged"})
+        later = {"key": "forged", "args": [terms], "t0": paid["t1"] + 1, "t1": paid["t1"] + 2}
+        self.events.append(
+            op := paid | later | {"body": threw("with details, a deadline is at most an hour away")}
+        )
+        self.strike("clock", op, ms=[lead_ms])
+
+
+def threw(message: str, **fields: Any) -> dict:
+    return {"error": {"code": "Threw", "effect": "ran", "message": message, "retry": False, **fields}}
 
 
 def restored(forge: Callable[[Record], None]) -> Callable[[Record], None]:
@@ -166,6 +200,8 @@ FORGERIES = [
         "only a restore makes",
         lambda r: r.op("balance_at").update(body={"error": {"data": {"code": "time_unknown"}}}),
     ),
+    ("only a restore makes a past", lambda r: r.lose_a_time(off_ms=5)),
+    ("only a restore makes a past", lambda r: r.lose_a_time(kernel="south")),
     ("M16", lambda r: r.borrow(10**7)),
     ("M23", lambda r: r.borrow(10**10)),
     ("no account is overdrawn", restored(lambda r: result(r.op("balance", at_north)).update(balance=-1))),
@@ -263,6 +299,8 @@ SCHEME_FORGERIES = [
         "`answer` gives",
         lambda r: (it := r.op("answer"))["body"].update(result=["released"] * len(result(it))),
     ),
+    ("an error says whether", lambda r: r.refuse_a_deadline(lead_ms=-70_000)),
+    ("an error says whether", lambda r: r.refuse_a_deadline(is_repeat=True)),
     ("a request is paid only", accept_late),
     (
         "what was short of funds",
@@ -278,14 +316,15 @@ SCHEME_FORGERIES = [
 ]
 
 
-def missed_in(name: str, forgeries: list) -> list[str]:
+def missed_in(name: str, forgeries: list, allowed: Callable[[Record], None]) -> list[str]:
     events = read(pathlib.Path(__file__).with_name(name))
     if broken := Judge(events).broken:
         sys.exit(f"{name} breaks {list(broken)}")
     text, missed = json.dumps(events), []
-    (record := Record(text)).restore()
-    if broken := Judge(record.events).broken:
-        sys.exit(f"{name} breaks {list(broken)} after a restore that loses nothing")
+    for change in (Record.restore, allowed):
+        change(record := Record(text))
+        if broken := Judge(record.events).broken:
+            sys.exit(f"{name} breaks {list(broken)} after `{change.__name__}`, which the promises allow")
     for claim, forge in forgeries:
         forge(record := Record(text))
         if not any(name.startswith(claim) for name in Judge(record.events).broken):
@@ -295,5 +334,7 @@ def missed_in(name: str, forgeries: list) -> list[str]:
 
 
 if __name__ == "__main__":
-    if missed := missed_in("true-record.gz", FORGERIES) + missed_in("true-scheme.gz", SCHEME_FORGERIES):
+    missed = missed_in("true-record.gz", FORGERIES, Record.lose_a_time)
+    missed += missed_in("true-scheme.gz", SCHEME_FORGERIES, Record.refuse_a_deadline)
+    if missed:
         sys.exit(f"missed: {missed}")

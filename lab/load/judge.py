@@ -17,6 +17,8 @@ from typing import Any
 
 import claims
 
+HOUR_MS = 3_600_000
+
 
 def read(path: str | pathlib.Path) -> list[dict]:
     with gzip.open(path, "rt") as file:
@@ -44,6 +46,11 @@ def amount_of(op: dict) -> int:
 def terms_of(op: dict) -> str:
     """Those that a repeat may have changed."""
     return json.dumps(op.get("legs") or [op["args"][0].get(it) for it in ("amount", "reference", "details")])
+
+
+def order_of(op: dict) -> tuple:
+    """What names a payment or a return."""
+    return op["kernel"], *(op["args"][0].get(it) for it in ("account", "id", "payment", "part"))
 
 
 def span_of(line: dict) -> list[int]:
@@ -160,6 +167,14 @@ class Judge:
         """The restores of a kernel that may lack what it did between two moments."""
         return [it for it in self.losses if it["kernel"] == kernel and it["since"] <= t1 and t0 <= it["t0"]]
 
+    def same_backups(self, kernel: str) -> list[tuple[dict, float, float]]:
+        """Its restores that kept their incarnation, with about when each began and had recovered."""
+        return [
+            (it, self.wall_ms(it["t0"]) - 1000, self.wall_ms(it.get("t1", math.inf)) + 1000)
+            for it in self.faults
+            if (it["kind"], it["kernels"]) == ("same_backup", [kernel])
+        ]
+
     def joint(self, op: dict) -> str | None:
         """Whether an escrow and a ledger may both have lost this, with no recovery between."""
         hubs, banks = (
@@ -219,9 +234,24 @@ class Judge:
                 in ("pay", "accept", "decline", "cancel", "request", "return_payment", "settle")
                 and op.get("barred") != "revoked"
             ):
-                self.claim(
-                    "an error says whether to repeat", "repeat" in data(op) or "outcome" in data(op), op
-                )
+                is_told = "repeat" in data(op) or "outcome" in data(op)
+                self.claim("an error says whether to repeat", is_told or self.is_too_far(op), op)
+
+    def is_too_far(self, op: dict) -> bool:
+        """Whether a new order was refused for a deadline that was over an hour away by its bank's clock."""
+        if op["vat"] != "core" or "a deadline is at most an hour away" not in error(op).get("message", ""):
+            return False
+        jumps = (it for it in self.faults if (it["kind"], it["kernels"]) == ("clock", [op["kernel"]]))
+        lead_ms = min(
+            (min(it["ms"]) for it in jumps if it["t0"] <= op["t1"] and op["t0"] <= it.get("t1", math.inf)),
+            default=0,
+        )
+        # A repeat gives the first end, whatever its deadline.
+        is_repeat = any(
+            result(it) and it["t1"] < op["t0"] and it["vat"] == "core" and order_of(it) == order_of(op)
+            for it in self.by_method[op["method"]]
+        )
+        return op["args"][0]["deadline"] > op["wall"] + lead_ms + HOUR_MS and not is_repeat
 
     def repeat(self, earlier: dict, op: dict) -> dict:
         """Judges two answers under one key, and returns the one with which any later must agree."""
@@ -241,8 +271,7 @@ class Judge:
         began, ended = self.wall_ms(older["t0"]), self.wall_ms(older["t1"])
         is_within = span and span["from"] <= ended + 5 and began <= span["at"] + 5
         is_named = is_within or (span and self.skewed(later["t1"], op["kernel"]))
-        limit = "language" in later and "the client libraries do not pass that on"
-        self.claim("an answer to a forgotten key names the restore", is_named, earlier, op, limit=limit)
+        self.claim("an answer to a forgotten key names the restore", is_named, earlier, op)
         return later
 
     def may_lack_room(self, t0: float, t1: float) -> bool:
@@ -356,11 +385,7 @@ class Judge:
                 (self.wall_ms(it["since"]) - 1000, self.wall_ms(it.get("t1", math.inf)) + 1000)
                 for it in self.lost(name, 0, math.inf)
             ]
-            gaps += [
-                (self.wall_ms(it["t0"]) - 1000, self.wall_ms(it.get("t1", math.inf)) + 1000)
-                for it in self.faults
-                if (it["kind"], it["kernels"]) == ("same_backup", [name])
-            ]
+            gaps += [(start, end) for _, start, end in self.same_backups(name)]
             is_skewed = self.skewed(math.inf, name)
             for line in (it for it in bank["lines"] if it["balance"] is None or "between" in it):
                 since, until = span_of(line)
@@ -698,6 +723,21 @@ class Judge:
                 has_cause = not it.get("doubtful") or self.lost(name, 0, math.inf)
                 self.claim("only a restore makes a payment doubtful", has_cause, op)
 
+    def has_lost_a_time(self, op: dict) -> bool:
+        """Whether a restore that kept its incarnation gave a line a span that has this call's time."""
+        (account, time), name = op["args"], op["kernel"]
+        lines = self.state["banks"][name]["lines"]
+        spans = [it["between"] for it in lines if it["account"] == account and "between" in it]
+        for fault, start, end in self.same_backups(name):
+            is_shown = any(
+                since <= time < until and start <= until and since <= end for since, until in spans
+            )
+            # A later restore may have dated that line again.
+            may_be_gone = self.lost(name, op["t0"], op["t1"]) and start <= time <= end
+            if fault["t0"] <= op["t1"] and (is_shown or may_be_gone):
+                return True
+        return False
+
     def statements(self) -> None:
         keys = "number", "amount", "balance", "id"
         for name, bank in self.state["banks"].items():
@@ -718,7 +758,7 @@ class Judge:
                 )
                 self.claim(
                     "only a restore makes a past balance unknown",
-                    has_cause or (was_lost and self.skewed(op["t1"], name)),
+                    has_cause or self.has_lost_a_time(op) or (was_lost and self.skewed(op["t1"], name)),
                     op,
                 )
             if "result" in op["body"]:
