@@ -1,6 +1,6 @@
 //! Timers, in one table for each of the kernel's [clocks](crate::clock).
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use vatkeep_abi::{Deadline, Moment};
 
@@ -17,6 +17,9 @@ const TIMERS_PER_STEP: usize = 16;
 /// after this share of what is left of it, within these bounds.
 const SAVE_SHARE: u64 = 8;
 const SAVE_GAP_MS: (u64, u64) = (250, 60_000);
+/// A sleep that is no longer is a pause in work that has been let in, and no part of a [flood](crate::schedule::pacing).
+const LONGEST_NAP_MS: u64 = 100;
+const MOST_NAPS: usize = 4096;
 
 pub(crate) struct Timers {
     db: TimerTables,
@@ -26,6 +29,8 @@ pub(crate) struct Timers {
     expiry_floor: u64,
     /// The uptime at which a record was last written or asked for.
     saved_ms: u64,
+    /// The spans that pass those which are held back. After a boot they wait their turn.
+    naps: BTreeSet<TimerKey>,
 }
 
 /// The clock that a table of timers goes by.
@@ -44,7 +49,8 @@ pub(crate) struct Due {
 
 impl Timers {
     pub fn new(backing: &Rc<Backing>) -> Self {
-        Self { db: TimerTables::new(backing), deadline_floor: 0, span_floor: 0, expiry_floor: 0, saved_ms: 0 }
+        let (db, naps) = (TimerTables::new(backing), BTreeSet::new());
+        Self { db, deadline_floor: 0, span_floor: 0, expiry_floor: 0, saved_ms: 0, naps }
     }
 
     /// For logging, replaying and evicting rows.
@@ -89,8 +95,34 @@ impl Timers {
         Due { keys, next_ms }
     }
 
+    /// For a call that waits for nothing but its deadline.
+    pub fn note_sleep(&mut self, clock: &Clock, deadline: Deadline, number: u64) {
+        if let Deadline::Steady(Moment(at_ms)) = deadline
+            && clock.ms_until(deadline) <= LONGEST_NAP_MS
+            && self.naps.len() < MOST_NAPS
+        {
+            self.naps.insert((at_ms, number));
+        }
+    }
+
+    pub fn list_naps(&self, now_ms: u64) -> Due {
+        let keys = self.naps.iter().copied().take_while(|key| key.0 <= now_ms).take(TIMERS_PER_STEP);
+        Due { keys: keys.collect(), next_ms: self.span_floor }
+    }
+
+    pub fn next_nap_us(&self, clock: &Clock, waits: &Waits) -> Option<u64> {
+        let &(at_ms, _) = self.naps.first().filter(|_| !waits.is_waiting(Waiter::Timers(Dial::Steady)))?;
+        Some(clock.now.steady_us + 1000 * clock.ms_until(Deadline::Steady(Moment(at_ms))))
+    }
+
     /// Also moves the floor up to the next.
     pub fn take(&mut self, dial: Dial, due: &Due) -> Vec<Timer> {
+        if dial == Dial::Steady {
+            due.keys.iter().for_each(|key| _ = self.naps.remove(key));
+            while self.naps.first().is_some_and(|key| key.0 < due.next_ms) {
+                self.naps.pop_first();
+            }
+        }
         let (table, floor) = self.timers_on(dial);
         *floor = due.next_ms;
         due.keys.iter().filter_map(|key| table.remove(key)).collect()
@@ -115,6 +147,7 @@ impl Timers {
     pub fn cancel_deadline(&mut self, deadline: Deadline, number: u64) {
         let (table, _, at_ms) = self.timers_for(deadline);
         table.remove(&(at_ms, number));
+        self.naps.remove(&(at_ms, number));
     }
 
     pub fn need_deadline(&mut self, deadline: Deadline, number: u64) {

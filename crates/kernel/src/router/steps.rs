@@ -12,7 +12,7 @@ use crate::{
     peers::{Head, PairStep},
     schedule::Source,
     state::{Borrower, PairId, SequelStage, Timer, all_tables},
-    timers::Dial,
+    timers::{Dial, Due, Timers},
     vats::{VatStep, overdue},
     waits::{Probing, Reason, Step, Waiter},
 };
@@ -160,8 +160,21 @@ impl Kernel {
             self.log.note_change();
         }
         let dials = [(Dial::Wall, wall), (Dial::Steady, moment), (Dial::Uptime, uptime)];
-        let timers: Vec<_> =
-            dials.into_iter().flat_map(|(dial, now_ms)| self.take_due(dial, now_ms)).collect();
+        let timers = dials
+            .into_iter()
+            .flat_map(|(dial, now_ms)| self.take_due(dial, now_ms, Timers::list_due))
+            .collect();
+        self.fire(timers)
+    }
+
+    /// For when the other timers are held back.
+    pub(crate) fn fire_naps(&mut self) -> bool {
+        let naps =
+            self.take_due(Dial::Steady, self.clock.moment().0, |timers, _, now_ms| timers.list_naps(now_ms));
+        self.fire(naps)
+    }
+
+    fn fire(&mut self, timers: Vec<Timer>) -> bool {
         let fired = !timers.is_empty();
         for timer in timers {
             self.vats.forget_queued();
@@ -187,11 +200,11 @@ impl Kernel {
     }
 
     /// Takes some of the timers that are due, if their rows are at hand.
-    fn take_due(&mut self, dial: Dial, now_ms: u64) -> Vec<Timer> {
+    fn take_due(&mut self, dial: Dial, now_ms: u64, list: fn(&mut Timers, Dial, u64) -> Due) -> Vec<Timer> {
         let mut due = None;
         let is_at_hand = self.timers.may_be_due(dial, now_ms)
             && self.is_at_hand(Waiter::Timers(dial), |kernel| {
-                for key in &due.insert(kernel.timers.list_due(dial, now_ms)).keys {
+                for key in &due.insert(list(&mut kernel.timers, dial, now_ms)).keys {
                     kernel.timers.on(dial).get(key).cloned().inspect(|timer| kernel.need_timer(timer));
                 }
             });

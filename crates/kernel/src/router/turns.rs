@@ -210,7 +210,11 @@ impl Kernel {
             && !self.vats.has_put_off()
         {
             let is_paced = self.scheduler.is_paced(source, self.clock.now.steady_us);
-            last = if is_paced { Step::Blocked(Reason::Pace) } else { self.step(source) };
+            last = match source {
+                _ if !is_paced => self.step(source),
+                Source::Timers if self.fire_naps() => Step::Done,
+                _ => Step::Blocked(Reason::Pace),
+            };
             steps += u64::from(last == Step::Done);
             self.waits.note(source, last);
             self.finish_step();

@@ -9,7 +9,7 @@ mod lanes;
 mod lateness;
 mod meter;
 mod outlook;
-mod pacing;
+pub(crate) mod pacing;
 #[cfg(test)]
 mod tests;
 

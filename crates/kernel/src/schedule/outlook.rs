@@ -115,7 +115,8 @@ impl<'a> Outlook<'a> {
     }
 
     fn timers_at(&self) -> Option<u64> {
-        self.next_timer_us().map(|due| due.max(self.scheduler.pacers.timers.held_until_us()))
+        let nap_us = self.timers.next_nap_us(self.clock, self.waits).unwrap_or(u64::MAX);
+        self.next_timer_us().map(|due| due.max(self.scheduler.pacers.timers.held_until_us().min(nap_us)))
     }
 
     /// When collection and jobs may go on, if they have work.

@@ -90,6 +90,9 @@ impl VatStep<'_> {
         }
         if let Some(deadline) = call.deadline {
             self.timers.set_deadline(deadline, id.0, Timer::Wake(id));
+            if call.promises.is_empty() {
+                self.timers.note_sleep(self.clock, deadline, id.0);
+            }
         }
         self.db.suspended.create_new(id, call);
     }

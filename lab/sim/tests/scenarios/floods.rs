@@ -1,5 +1,7 @@
 //! What a kernel sets off by itself all at once goes a little at a time, and still all of it goes.
 
+use vatkeep_abi::Until;
+
 use crate::*;
 
 /// The most entries that kernel 0 has had waiting for kernel 1 by the time that `done` holds.
@@ -36,6 +38,38 @@ fn deadlines_that_all_fall_at_once_do_not_fill_the_link_ahead_of_other_calls() {
     let longest = longest_outbox(&mut world, |world| world.status(1).unwrap().rows.open_promises == 0);
 
     assert!((1..2500).contains(&longest), "{longest} entries waited");
+}
+
+#[test]
+fn a_short_sleep_does_not_wait_for_a_flood_of_deadlines() {
+    let (mut world, [a, b]) = World::of(1);
+    let (root, keep) = (world.introduce(b, a), world.keeping());
+    let (own, began_ms) = (world.introduce(a, a), world.now_ms());
+    let last = world.crank(a, move |vat| {
+        let (root, deadline) = (vat.get(root), vat.after_ms(100_000));
+        let (promises, resolvers): (Vec<_>, Vec<_>) = (0..15_000).map(|_| vat.open(Some(deadline))).unzip();
+        let holder = vat.create(&resolvers);
+        vat.keep(holder);
+        vat.notify(root, "take", &promises, keep);
+        promises[14_999].id()
+    });
+    world.run_for_ms(99_000);
+    world.crank(b, move |vat| {
+        let last = vat.get(last);
+        vat.follow(last)
+    });
+    let open = |world: &mut World| world.status(0).unwrap().rows.open_promises;
+    world.run_until(5000, |world| open(world) < 15_000);
+    assert!(world.now_ms() >= began_ms + 100_000);
+
+    let nap = world.script(|vat| {
+        let deadline = Some(vat.after_ms(2));
+        Finish::Wait { promises: vec![], until: Until::All, deadline, keep: vec![], then: Task::Nothing }
+    });
+    let call = world.send(a, own, "nap", &[], nap);
+    world.run_until(60_000, |world| world.outcome(call).is_some());
+
+    assert!(open(&mut world) > 1000, "the sleep ended with the flood");
 }
 
 #[test]
