@@ -86,7 +86,7 @@ CREATE FUNCTION take(page jsonb) RETURNS TABLE (key text, code text) LANGUAGE sq
 
     WITH ends AS (
         SELECT DISTINCT ON (key) *
-        FROM jsonb_to_recordset(page) AS row (key text, direction text, event text, id text, bank text, amount bigint, code text, deadline bigint)
+        FROM jsonb_to_recordset(page) AS row (key text, direction text, event text, id text, bank text, amount bigint, code text, deadline numeric)
         WHERE event <> 'offered'
     ), sent AS (
         UPDATE outgoing SET state = event, code = ends.code FROM ends

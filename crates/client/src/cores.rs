@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Bytes, Client, Error, Ref,
     payments::{AccountStatement, Order, Payment, Period, Return},
+    settlement::Party,
 };
 
 #[derive(Clone, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
@@ -73,6 +74,9 @@ pub struct CorePayment {
     pub code: Option<String>,
     pub reason: Option<String>,
     pub details: Option<Details>,
+    /// A restore has lost them, and the other bank has yet to say whether it has them.
+    #[serde(default)]
+    pub awaits_details: bool,
 }
 
 /// Its `key` and `event` may come again.
@@ -93,6 +97,8 @@ pub struct CoreRow {
     pub code: Option<String>,
     pub reason: Option<String>,
     pub reference: Option<String>,
+    /// How many such rows came just before it with the same ID, direction and other side, as legs of one settlement do.
+    pub earlier_legs: Option<u32>,
     pub details: Option<Details>,
 }
 
@@ -124,13 +130,15 @@ pub struct CoreTerms {
     /// The settlement account.
     pub account: u64,
     pub currency: Option<String>,
+    /// Up to then the bank's entries in ISO 20022 had references of an earlier form. A bank that still gives those has none.
+    pub upgraded: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct CoreReturns {
     pub parts: Vec<CorePayment>,
-    /// No earlier than the bank's last restore, which may have lost parts that were refunded.
+    /// The bank may lack parts that were refunded up to then: it was restored or deployed anew, or has pruned them.
     pub restored: Option<u64>,
 }
 
@@ -169,6 +177,16 @@ impl Core {
     /// A bank's root and its readers have this too.
     pub async fn look_up(&self, id: &str) -> Result<Vec<CorePayment>, Error> {
         self.0.read(self.1, "look_up", &(id,)).await
+    }
+
+    /// Only the one with that key, however many have its ID.
+    pub async fn look_up_key(&self, id: &str, key: &str) -> Result<Vec<CorePayment>, Error> {
+        self.0.read(self.1, "look_up", &(id, key)).await
+    }
+
+    /// The parts that were sent to return one payer's payment.
+    pub async fn returns_to(&self, id: &str, payer: &Party) -> Result<CoreReturns, Error> {
+        self.0.read(self.1, "returns", &(id, payer)).await
     }
 
     /// The parts that were sent to return the payments under an ID. Their details' `return_of` tells them from any others.

@@ -56,6 +56,18 @@ impl Agents {
         Ok(codes.into_iter().flatten().find_map(|code| self.banks.get(code)).map(|it| &it[..]))
     }
 
+    /// Whether two agents are not known to differ.
+    pub(crate) fn may_be_one(&self, one: &Element, other: &Element) -> Result<bool> {
+        if let Some((one, other)) = self.bank_of(one)?.zip(self.bank_of(other)?) {
+            return Ok(one == other);
+        }
+        let (bics, numbers) = ("FinInstnId/BICFI", "FinInstnId/ClrSysMmbId/MmbId");
+        let bics = one.text_at(bics)?.zip(other.text_at(bics)?);
+        let numbers = one.text_at(numbers)?.zip(other.text_at(numbers)?);
+        Ok(bics.is_none_or(|(one, other)| one.get(..8) == other.get(..8))
+            && numbers.is_none_or(|(one, other)| one == other))
+    }
+
     /// A bank with no BIC goes by its name.
     pub(crate) fn write(&self, out: &mut Writer, path: &str, bank: &str) {
         out.nest(path, |out| match self.bics.get(bank) {

@@ -3,11 +3,12 @@
 use vatkeep_client::{
     cores::{CoreRow, Direction},
     payments::Period,
+    settlement::Party,
 };
 
 use crate::{
     Worker,
-    composed::{self, write_holder, write_remittance},
+    composed::{self, write_holders, write_remittance},
     message::{lasting_id, write_header},
     refusal::{Refusal, Result},
     status::system_reference,
@@ -24,18 +25,80 @@ struct Place {
     /// A period that has not ended is cut short by its first page.
     before: u64,
     balance: i64,
+    legs: Legs,
     after: Option<String>,
+}
+
+/// What is known of an entry from its row of the feed, and also from its line.
+#[derive(Clone, Copy)]
+struct Entry<'a> {
+    /// An opening balance has none.
+    id: Option<&'a str>,
+    amount: i64,
+    at: Option<u64>,
+    /// The other one.
+    bank: &'a str,
+    /// The paying one, or zero if several have paid.
+    account: u64,
+    earlier_legs: u32,
+}
+
+impl Entry<'_> {
+    /// An ID is its paying account's own. Up to `upgraded` that account was left out, and a reference never changes.
+    fn reference(&self, upgraded: u64) -> Option<String> {
+        let Self { amount, bank, account, earlier_legs, .. } = *self;
+        let first = [side(amount), bank, self.id?];
+        let is_enough = self.at.is_none_or(|it| it <= upgraded) || amount < 0 && earlier_legs == 0;
+        let rest = format!("{account} {amount} {earlier_legs}");
+        Some(if is_enough { lasting_id(&first) } else { lasting_id(&[&lasting_id(&first), &rest]) })
+    }
+
+    /// A return has the family of the payment that it reverses.
+    fn codes(&self) -> [&'static str; 2] {
+        let is_return = self.id.is_some_and(|it| it.starts_with("return~"));
+        [
+            if (self.amount < 0) != is_return { "ICDT" } else { "RCDT" },
+            if is_return { "RRTN" } else { "OTHR" },
+        ]
+    }
+}
+
+/// Counts a statement's lines as the bank counts `earlier_legs`. Of the last credit and the last debit, it has what tells them
+/// from other settlements' lines, and their counts.
+#[derive(Clone, Copy, Default)]
+struct Legs([(u64, u32); 2]);
+
+impl Legs {
+    fn count(&mut self, id: Option<&str>, other: Option<&Party>, amount: i64) -> u32 {
+        let hash = blake3::hash(format!("{:?}", (id, other.map(|it| (&it.ledger, it.account)))).as_bytes());
+        let shared = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        let last = &mut self.0[usize::from(amount < 0)];
+        *last = (shared, if last.0 == shared { last.1.saturating_add(1) } else { 0 });
+        last.1
+    }
+
+    fn show(self) -> String {
+        self.0.map(|(shared, count)| format!(".{shared}.{count}")).concat()
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut numbers = text.split('.');
+        let mut next = || Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?));
+        Some(Self([next()?, next()?]))
+    }
 }
 
 impl Place {
     fn parse(text: &str) -> Option<Self> {
         let [number, before, balance, after] = text.splitn(4, '_').collect::<Vec<_>>().try_into().ok()?;
+        let (balance, legs) = balance.split_once('.').unwrap_or((balance, "0.0.0.0"));
         let (number, after) =
             (number.parse().ok().filter(|it| (2..99_999).contains(it))?, Some(after.to_owned()));
         Some(Self {
             number,
             before: before.parse().ok().filter(|it| *it > 0)?,
             balance: balance.parse().ok()?,
+            legs: Legs::parse(legs)?,
             after,
         })
     }
@@ -53,30 +116,29 @@ impl Worker {
         });
     }
 
-    /// An opening balance has no ID. `rest` ends its details.
-    fn write_entry(
-        &self,
-        out: &mut Writer,
-        (id, amount, at): (Option<&str>, i64, Option<u64>),
-        bank: &str,
-        rest: impl FnOnce(&mut Writer),
-    ) {
+    /// Asks again for as long as the bank has yet to be upgraded.
+    pub(crate) async fn upgraded(&self) -> Result<u64> {
+        if let Some(time) = self.upgraded.get() {
+            return Ok(*time);
+        }
+        Ok(self.core.terms().await?.upgraded.map_or(u64::MAX, |time| *self.upgraded.get_or_init(|| time)))
+    }
+
+    /// `rest` ends its details.
+    fn write_entry(&self, out: &mut Writer, entry: Entry, upgraded: u64, rest: impl FnOnce(&mut Writer)) {
+        let (Entry { amount, at, .. }, [family, kind]) = (entry, entry.codes());
         out.nest("Ntry", |out| {
             self.money.write(out, "Amt", amount);
             out.leaf("CdtDbtInd", side(amount));
             out.leaf("Sts/Cd", "BOOK");
             out.maybe("BookgDt/DtTm", &at.map(show_time));
             out.maybe("ValDt/Dt", &at.map(|it| Day::of(it).show()));
-            // Other banks may use the same ID.
-            out.maybe("AcctSvcrRef", &id.map(|id| lasting_id(&[side(amount), bank, id])));
+            out.maybe("AcctSvcrRef", &entry.reference(upgraded));
             out.nest("BkTxCd/Domn", |out| {
                 out.leaf("Cd", "PMNT");
                 out.nest("Fmly", |out| {
-                    out.leaf("Cd", if amount < 0 { "ICDT" } else { "RCDT" });
-                    out.leaf(
-                        "SubFmlyCd",
-                        if id.is_some_and(|it| it.starts_with("return~")) { "RRTN" } else { "OTHR" },
-                    );
+                    out.leaf("Cd", family);
+                    out.leaf("SubFmlyCd", kind);
                 });
             });
             out.nest("NtryDtls/TxDtls", rest);
@@ -91,7 +153,7 @@ impl Worker {
         );
     }
 
-    pub(crate) fn notify(&self, row: &CoreRow) -> String {
+    pub(crate) fn notify(&self, row: &CoreRow, upgraded: u64) -> String {
         let amount = if row.direction == Direction::In { row.amount } else { -row.amount };
         let (id, about) =
             (lasting_id(&[&row.key, "entry"]), composed::references(&row.key, row.details.as_ref()));
@@ -105,21 +167,20 @@ impl Worker {
                 out.leaf("ClrSysRef", &system_reference(&row.id));
             });
             if let Some(details) = &row.details {
-                out.nest("RltdPties", |out| {
-                    write_holder(out, "Dbtr", "/Pty", &details.payer);
-                    write_holder(out, "Cdtr", "/Pty", &details.payee);
-                });
+                out.nest("RltdPties", |out| write_holders(out, "/Pty", details, |_| {}));
             }
             self.write_other_bank(out, amount, &row.bank);
             row.details.iter().for_each(|it| write_remittance(out, it));
             out.prose("AddtlTxInf", row.reference.as_deref().unwrap_or_default(), 500);
         };
+        let (bank, account, earlier_legs) = (&row.bank, row.account, row.earlier_legs.unwrap_or(0));
+        let entry = Entry { id: Some(&row.id), amount, at: Some(row.at), bank, account, earlier_legs };
         Writer::document("camt.054.001.08", "BkToCstmrDbtCdtNtfctn", |out| {
             write_header(out, &id, row.at, |_| {});
             out.nest("Ntfctn", |out| {
                 out.leaf("Id", &id);
                 self.write_account(out);
-                self.write_entry(out, (Some(&row.id), amount, Some(row.at)), &row.bank, details);
+                self.write_entry(out, entry, upgraded, details);
             });
         })
     }
@@ -140,6 +201,7 @@ impl Worker {
                 number: 1,
                 before: before.min(now_ms()),
                 balance: self.core.balance_at(since - 1).await?,
+                legs: Legs::default(),
                 after: None,
             },
         };
@@ -147,6 +209,7 @@ impl Worker {
         // This also stops the ledger from dating another line within the period.
         let closing = self.core.balance_at(before - 1).await?;
         let (mut entries, mut count, mut balance) = (Writer::default(), 0, place.balance);
+        let (upgraded, mut legs) = (self.upgraded().await?, place.legs);
         while count < PAGE_ENTRIES {
             let page = self
                 .core
@@ -159,7 +222,11 @@ impl Worker {
                 (count, balance) = (count + 1, balance.wrapping_add(line.amount));
                 let other = if line.amount < 0 { &line.payee } else { &line.payer };
                 let (id, bank) = (line.id.as_deref(), other.as_ref().map_or("", |it| &it.ledger));
-                self.write_entry(&mut entries, (id, line.amount, line.at), bank, |out| {
+                let account =
+                    if line.amount < 0 { self.account } else { other.as_ref().map_or(0, |it| it.account) };
+                let earlier_legs = legs.count(id, other.as_ref(), line.amount);
+                let entry = Entry { id, amount: line.amount, at: line.at, bank, account, earlier_legs };
+                self.write_entry(&mut entries, entry, upgraded, |out| {
                     out.maybe("Refs/ClrSysRef", &id.map(system_reference));
                     self.write_other_bank(out, line.amount, bank);
                     let reference = line.reference.as_deref().filter(|it| !it.ends_with("~details"));
@@ -204,6 +271,6 @@ impl Worker {
                 out.0 += &entries.0;
             });
         });
-        Ok((document, after.map(|after| format!("{}_{before}_{balance}_{after}", number + 1))))
+        Ok((document, after.map(|after| format!("{}_{before}_{balance}{}_{after}", number + 1, legs.show()))))
     }
 }

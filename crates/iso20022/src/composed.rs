@@ -8,7 +8,7 @@ use crate::{
     refusal::{Refusal, Result},
     status::system_reference,
     transfer::{Carried, NOT_PROVIDED, kind_of},
-    values::{Day, Money, fits, is_iban},
+    values::{Day, Money, fits, has_ibans_shape, is_iban},
     xml::{Writer, is_char, pieces},
 };
 
@@ -19,6 +19,7 @@ pub fn references(key: &str, details: Option<&Details>) -> References {
         (Some(transfer), _) => transfer.references,
         (_, Some(details)) => References {
             message: Some(lasting_id(&[key])),
+            transaction: Some(lasting_id(&[key, "transaction"])),
             name: Some(kind.version().to_owned()),
             end_to_end: details.end_to_end_id.clone().filter(|it| fits(it, 35)),
             ..References::default()
@@ -40,13 +41,25 @@ fn check(Details { payer, payee, end_to_end_id, remittance, .. }: &Details, amou
     Err(Refusal::malformed(format!("the payee's core speaks ISO 20022, which holds {fault}")))
 }
 
-/// `party` is what stands between a role and its name.
-pub fn write_holder(out: &mut Writer, role: &str, party: &str, Holder { account, name }: &Holder) {
-    out.nest(&format!("{role}{party}"), |out| out.prose("Nm", name, 140));
-    if account != NOT_PROVIDED {
-        let path = if is_iban(account) { "IBAN" } else { "Othr/Id" };
-        out.prose(&format!("{role}Acct/Id/{path}"), account, 34);
-    }
+/// The debtor and the creditor, with `between` written between them. `party` is what stands between a role and its name.
+pub fn write_holders(out: &mut Writer, party: &str, details: &Details, between: impl FnOnce(&mut Writer)) {
+    let carried = Carried::of(Some(details));
+    let transfer = [Kind::Payment, Kind::Return].into_iter().find_map(|it| carried.transfer(it));
+    let given = transfer.and_then(|it| it.accounts().ok()).unwrap_or_default();
+    let write = |out: &mut Writer, role: &str, Holder { account, name }: &Holder| {
+        out.nest(&format!("{role}{party}"), |out| out.prose("Nm", name, 140));
+        if account != NOT_PROVIDED {
+            // A message that the payment carries says which kind it is.
+            let is_iban = match given.iter().flatten().find(|it| it.number == account) {
+                Some(it) => it.is_iban && has_ibans_shape(account),
+                None => is_iban(account),
+            };
+            out.prose(&format!("{role}Acct/Id/{}", if is_iban { "IBAN" } else { "Othr/Id" }), account, 34);
+        }
+    };
+    write(out, "Dbtr", &details.payer);
+    between(out);
+    write(out, "Cdtr", &details.payee);
 }
 
 pub fn write_remittance(out: &mut Writer, details: &Details) {
@@ -65,22 +78,25 @@ impl Worker {
             out.leaf("NbOfTxs", "1");
             out.leaf("SttlmInf/SttlmMtd", "CLRG");
         };
+        let id = lasting_id(&[&row.key, "transaction"]);
         let transaction = |out: &mut Writer| match &details.return_of {
             None => {
                 out.nest("PmtId", |out| {
                     out.leaf("EndToEndId", details.end_to_end_id.as_deref().unwrap_or(NOT_PROVIDED));
+                    out.leaf("TxId", &id);
                     out.leaf("ClrSysRef", &system_reference(&row.id));
                 });
                 self.money.write(out, "IntrBkSttlmAmt", row.amount);
                 out.leaf("IntrBkSttlmDt", &day);
                 out.leaf("ChrgBr", "SLEV");
-                write_holder(out, "Dbtr", "", &details.payer);
-                agents.write(out, "DbtrAgt", &row.bank);
-                agents.write(out, "CdtrAgt", "");
-                write_holder(out, "Cdtr", "", &details.payee);
+                write_holders(out, "", details, |out| {
+                    agents.write(out, "DbtrAgt", &row.bank);
+                    agents.write(out, "CdtrAgt", "");
+                });
                 write_remittance(out, details);
             }
             Some(first) => {
+                out.leaf("RtrId", &id);
                 // By default a return has its first payment's data.
                 let carried = Carried::of(Some(details)).transfer(Kind::Payment).map(|it| it.references);
                 let bare =
@@ -90,10 +106,7 @@ impl Worker {
                 self.money.write(out, "RtrdIntrBkSttlmAmt", row.amount);
                 out.leaf("IntrBkSttlmDt", &day);
                 agents.write(out, "InstgAgt", &row.bank);
-                out.nest("RtrChain", |out| {
-                    write_holder(out, "Dbtr", "/Pty", &details.payer);
-                    write_holder(out, "Cdtr", "/Pty", &details.payee);
-                });
+                out.nest("RtrChain", |out| write_holders(out, "/Pty", details, |_| {}));
                 out.leaf("RtrRsnInf/Rsn/Cd", "MS03");
                 out.nest("OrgnlTxRef", |out| write_remittance(out, details));
             }

@@ -23,11 +23,12 @@ impl Worker {
     /// An offer that cannot be shown truly is declined here. The core sees only its end.
     pub(crate) async fn fetch(&self, feed: Feed, after: Option<&str>, limit: usize) -> Result<String> {
         let page = self.core.follow(after, Some(limit), true).await?;
+        let upgraded = self.upgraded().await?;
         let (mut out, mut declined) = (Writer::default(), Vec::new());
         let [more, restored] = [page.more, page.last_shared.is_some()].map(|it| it.to_string());
         out.tagged("Messages", &[("next", &page.next), ("more", &more), ("restored", &restored)], |out| {
             for row in &page.rows {
-                match self.show(feed, row, page.own_name.as_deref()) {
+                match self.show(feed, row, page.own_name.as_deref(), upgraded) {
                     Ok(Some((event, document))) => {
                         let direction = if row.direction == Direction::In { "in" } else { "out" };
                         let facts = [
@@ -51,10 +52,16 @@ impl Worker {
         Ok(out.0)
     }
 
-    fn show(&self, feed: Feed, row: &CoreRow, own: Option<&str>) -> Result<Option<(&'static str, String)>> {
+    fn show(
+        &self,
+        feed: Feed,
+        row: &CoreRow,
+        own: Option<&str>,
+        upgraded: u64,
+    ) -> Result<Option<(&'static str, String)>> {
         Ok(Some(match (row.event, feed) {
             (Event::Committed, _) if feed == Feed::Entries || row.deadline.is_none() => {
-                ("committed", self.notify(row))
+                ("committed", self.notify(row, upgraded))
             }
             (_, Feed::Entries) => return Ok(None),
             (Event::Offered, _) => ("offered", self.offer(row, own)?),

@@ -1,6 +1,6 @@
 //! What a core posts: payments, returns, verdicts and inquiries, alone or many in an envelope.
 
-use futures::future::{Either, TryFutureExt, join_all, ready, try_join_all};
+use futures::future::{join, join_all};
 use vatkeep_client::{
     cores::{CorePayment, Direction, State, Verdict},
     payments::{Order, Payee},
@@ -9,6 +9,7 @@ use vatkeep_client::{
 use crate::{
     Worker, composed,
     message::{Kind, Message, References},
+    naming::{Claims, too_old},
     refusal::{Refusal, Result, bank_code},
     status::{self, Status},
     transfer::{Carried, Transfer},
@@ -20,17 +21,9 @@ use crate::{
 const MOST_MESSAGES: usize = 1000;
 /// 1 January 2020. An ID from before it is not dated, and would be kept for ever.
 const FIRST_DAY: Day = Day(18_262);
-/// So many under one ID may not be all.
-const FULL_LIST: usize = 100;
 
 /// HTTP's status, and a document.
 pub struct Reply(pub u16, pub String);
-
-enum Step {
-    Done(Reply),
-    /// A verdict, which is sent with the others of its envelope.
-    Answer(Verdict, Box<References>),
-}
 
 impl From<Refusal> for Reply {
     fn from(refusal: Refusal) -> Self {
@@ -43,6 +36,7 @@ impl Worker {
     pub(crate) async fn post(&self, body: &[u8], key: Option<&str>) -> Result<Reply> {
         let top = xml::parse(body)?;
         let Some(envelope) = top.find("Messages")? else {
+            let key = key.or(top.all("Message").next().and_then(|it| it.attribute("key")));
             return Ok(self.take_all(&[(&top, key)]).await.remove(0));
         };
         let posted = Vec::from_iter(envelope.all("Message").map(|it| (it, it.attribute("key"))));
@@ -60,38 +54,66 @@ impl Worker {
         Ok(Reply(200, out.0))
     }
 
+    /// A payment's answer may wait for another bank's verdict, so no verdict waits for any other kind of message.
     async fn take_all(&self, posted: &[(&Element, Option<&str>)]) -> Vec<Reply> {
-        let steps = join_all(posted.iter().map(|&(wrapper, key)| async move {
+        let (mut replies, mut keyed, mut unkeyed, mut others) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for (place, &(wrapper, key)) in posted.iter().enumerate() {
             match Message::within(wrapper) {
-                Ok(message) => Box::pin(self.take(message, key))
-                    .await
-                    .unwrap_or_else(|it| Step::Done(Reply(it.status, it.write(message.id().as_deref())))),
-                Err(refusal) => Step::Done(refusal.into()),
+                Ok(message) if message.kind != Kind::Status => others.push((place, message, key)),
+                Ok(message) if key.is_some() => keyed.push((place, message, key)),
+                Ok(message) => unkeyed.push((place, message, key)),
+                Err(refusal) => replies.push((place, refusal.into())),
             }
-        }));
-        let steps = steps.await;
-        let verdicts =
-            steps.iter().filter_map(|it| if let Step::Answer(it, _) = it { Some(it.clone()) } else { None });
-        let mut states = self.answer(&Vec::from_iter(verdicts)).await.into_iter();
-        let replies = steps.into_iter().map(|step| match step {
-            Step::Done(reply) => Either::Left(ready(reply)),
-            Step::Answer(verdict, about) => {
-                let state = states.next().expect("each verdict has one");
-                let report = async move { self.report_verdict(&verdict.key, state?, &about).await };
-                Either::Right(report.unwrap_or_else(Reply::from))
-            }
+        }
+        let others = others.iter().map(|&(place, message, key)| async move {
+            (place, Box::pin(self.take(message, key)).await.unwrap_or_else(|it| refuse(&message, &it)))
         });
-        join_all(replies).await
+        let verdicts = join(self.take_verdicts(&keyed), self.take_verdicts(&unkeyed));
+        let ((keyed, unkeyed), others) = join(verdicts, join_all(others)).await;
+        replies.extend(keyed.into_iter().chain(unkeyed).chain(others));
+        replies.sort_by_key(|it| it.0);
+        replies.into_iter().map(|it| it.1).collect()
+    }
+
+    /// They go to the bank in one call. Each has its place in its envelope.
+    async fn take_verdicts(&self, posted: &[(usize, Message<'_>, Option<&str>)]) -> Vec<(usize, Reply)> {
+        let read =
+            join_all(posted.iter().map(|(_, message, key)| Box::pin(self.read_verdict(message, *key)))).await;
+        let mut states =
+            self.answer(&Vec::from_iter(read.iter().flatten().map(|it| it.0.clone()))).await.into_iter();
+        join_all(posted.iter().zip(read).map(|((place, message, _), read)| {
+            let answered = read.and_then(|it| Ok((it, states.next().expect("each verdict has one")?)));
+            async move {
+                let reply = match answered {
+                    Ok(((verdict, about), state)) => self.report_verdict(&verdict.key, state, &about).await,
+                    Err(refusal) => Err(refusal),
+                };
+                (*place, reply.unwrap_or_else(|it| refuse(message, &it)))
+            }
+        }))
+        .await
+    }
+
+    async fn read_verdict(&self, message: &Message<'_>, key: Option<&str>) -> Result<(Verdict, References)> {
+        self.validate(message)?;
+        let (verdict, about) = (status::verdict(message)?, message.original()?);
+        let key = match key {
+            Some(key) => key.to_owned(),
+            None => {
+                let claims = Claims::read(message)?;
+                self.find(&claims, Direction::In, |_| true).await?.ok_or_else(|| claims.unknown())?.key
+            }
+        };
+        Ok((Verdict { key, ..verdict }, about))
     }
 
     /// The bank answers a verdict with no reason, so that of a released offer is looked up.
     async fn report_verdict(&self, key: &str, state: State, about: &References) -> Result<Reply> {
-        let too_old = || Refusal::new(410, "DT01", "the offer is too old for its end to be known");
         match state {
             State::TooOld => Err(too_old()),
             State::Released => {
-                let offer = one(Box::pin(self.find(about, Some(key), Direction::In)).await?)?;
-                self.report_end(&offer.ok_or_else(too_old)?, about)
+                self.report_end(&Box::pin(self.find_by_key(key)).await?.ok_or_else(too_old)?, about)
             }
             _ => Ok(self.report(&Status { state: Some(state), ..Status::default() }, about)),
         }
@@ -111,21 +133,21 @@ impl Worker {
         }
     }
 
-    async fn take(&self, message: Message<'_>, key: Option<&str>) -> Result<Step> {
+    /// Any but a verdict.
+    async fn take(&self, message: Message<'_>, key: Option<&str>) -> Result<Reply> {
         self.validate(&message)?;
-        Ok(Step::Done(match message.kind {
-            Kind::Payment => self.pay(&Transfer::read(message)?).await?,
-            Kind::Return => self.give_back(&Transfer::read(message)?, key).await?,
-            Kind::Inquiry => self.inquire(&message.original()?, key).await?,
-            Kind::Status => {
-                let (verdict, about) = (status::verdict(&message)?, message.original()?);
-                let key = match key {
-                    Some(key) => key.to_owned(),
-                    None => one(self.find(&about, None, Direction::In).await?)?.ok_or_else(unknown)?.key,
-                };
-                return Ok(Step::Answer(Verdict { key, ..verdict }, about.into()));
-            }
-        }))
+        if message.kind == Kind::Inquiry {
+            return self.inquire(&message, key).await;
+        }
+        let transfer = Transfer::read(message)?;
+        if transfer.settlement_day.is_some_and(|it| it < FIRST_DAY || it.0 > Day::of(now_ms()).0 + 1) {
+            return Err(Refusal::unfit("DT01", "its settlement date is after tomorrow, or before 2020"));
+        }
+        if message.kind == Kind::Payment {
+            self.pay(&transfer).await
+        } else {
+            self.give_back(&transfer, key).await
+        }
     }
 
     pub(crate) fn validate(&self, message: &Message) -> Result<()> {
@@ -141,15 +163,13 @@ impl Worker {
         if transfer.settlement_day.is_none() {
             return Err(Refusal::malformed("it needs an `IntrBkSttlmDt`, by which a repeat is known"));
         }
-        if day < FIRST_DAY || day.0 > Day::of(now_ms()).0 + 1 {
-            return Err(Refusal::unfit("DT01", "its settlement date is after tomorrow, or before 2020"));
-        }
         let bank = transfer.receiver(&self.settings.agents)?;
         let bank = bank
             .ok_or_else(|| Refusal::unfit("CNOR", "no bank in the table is its `InstdAgt` or `CdtrAgt`"))?;
         let id = about.payment_ids(day).next().expect("it has a `MsgId`");
         let order = Order::new(id, self.account, Payee::Alias(format!("@{bank}")), amount);
-        let order = Order { deadline: Some(self.deadline()), details: Some(transfer.details()?), ..order };
+        let order =
+            Order { deadline: Some(self.deadline()), details: Some(transfer.details(None)?), ..order };
         let error = match self.core.pay(&order).await {
             Ok(payment) => return Ok(self.report(&Status::of_outcome(&payment), about)),
             Err(error) => error,
@@ -183,66 +203,30 @@ impl Worker {
     }
 
     /// One that is not found may yet come, so it is never said to be rejected.
-    async fn inquire(&self, about: &References, key: Option<&str>) -> Result<Reply> {
-        let found = one(self.find(about, key, Direction::Out).await?)?;
-        Ok(match found.filter(|it| key.is_some() || it.details.is_some()) {
-            Some(payment) => self
-                .report(&Status::of(&payment), &composed::references(&payment.key, payment.details.as_ref())),
-            None => {
+    async fn inquire(&self, message: &Message<'_>, key: Option<&str>) -> Result<Reply> {
+        let claims = Claims::read(message)?;
+        let about = &claims.references;
+        let found = match key {
+            Some(key) => self.find_by_key(key).await?,
+            None => self.find(&claims, Direction::Out, |_| true).await?,
+        };
+        match (found, key) {
+            (Some(payment), _) => Ok(self.report(
+                &Status::of(&payment),
+                &composed::references(&payment.key, payment.details.as_ref()),
+            )),
+            // An offer's key is one that the bank gave.
+            (None, Some(key)) if !key.ends_with("~out") => Err(too_old()),
+            // It may be from any other day.
+            (None, None) if about.day.or(about.creation_day()).is_none() => Err(claims.unknown()),
+            (None, _) => {
                 let reason = Some("The bank has no such payment so far. To get its end, send it again.");
-                self.report(&Status { code: Some("NOOR"), reason, ..Status::default() }, about)
+                Ok(self.report(&Status { code: Some("NOOR"), reason, ..Status::default() }, about))
             }
-        })
-    }
-
-    /// The payment with that key, or else each pacs.008 in that direction that may be meant.
-    pub(crate) async fn find(
-        &self,
-        about: &References,
-        key: Option<&str>,
-        direction: Direction,
-    ) -> Result<Vec<CorePayment>> {
-        let today = Day::of(now_ms()).0;
-        let days = match (about.day, about.creation_day()) {
-            (Some(Day(day)), _) => day..=day,
-            (_, Some(Day(created))) => created.saturating_sub(1)..=created + 4,
-            _ => today - 5..=today + 1,
-        };
-        let ids = match key {
-            Some(key) => Vec::from_iter(key.rsplitn(3, '~').nth(2).map(str::to_owned)),
-            None if about.identity().is_none() => {
-                return Err(Refusal::malformed("it needs an `OrgnlTxId`, `OrgnlUETR` or `OrgnlMsgId`"));
-            }
-            None => Vec::from_iter(days.flat_map(|day| about.payment_ids(Day(day)))),
-        };
-        let lists = try_join_all(ids.iter().map(|id| self.core.look_up(id))).await?;
-        let is_cut_short = lists.iter().any(|it| it.len() >= FULL_LIST);
-        let found = Vec::from_iter(lists.into_iter().flatten().filter(|it| match key {
-            Some(key) => it.key == key,
-            None if it.direction != direction => false,
-            None => {
-                it.details.is_none() || about.may_name(&composed::references(&it.key, it.details.as_ref()))
-            }
-        }));
-        // The bank lists its own first.
-        match is_cut_short && if key.is_some() { found.is_empty() } else { direction == Direction::In } {
-            true => {
-                Err(Refusal::new(409, "NARR", "too many banks have used that identifier for it to be found"))
-            }
-            false => Ok(found),
         }
     }
 }
 
-pub fn unknown() -> Refusal {
-    Refusal::unfit("NOOR", "the bank has received no such payment; check its references, or give its `key`")
-}
-
-pub fn one(mut found: Vec<CorePayment>) -> Result<Option<CorePayment>> {
-    match found.len() {
-        0 | 1 => Ok(found.pop()),
-        count => {
-            Err(Refusal::new(409, "NARR", format!("{count} payments fit; give the date or the `key` of one")))
-        }
-    }
+fn refuse(message: &Message, refusal: &Refusal) -> Reply {
+    Reply(refusal.status, refusal.write(message.id().as_deref()))
 }

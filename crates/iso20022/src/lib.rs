@@ -16,6 +16,7 @@ mod feed;
 mod http;
 mod intake;
 mod message;
+mod naming;
 mod refusal;
 mod returns;
 mod schema;
@@ -26,7 +27,7 @@ mod transfer;
 mod values;
 mod xml;
 
-use std::time::Duration;
+use std::{sync::OnceLock, time::Duration};
 
 pub use agents::Agents;
 use anyhow::Context;
@@ -47,6 +48,8 @@ pub struct Worker {
     core: Core,
     account: u64,
     money: Money,
+    /// The bank's, once it has one.
+    upgraded: OnceLock<u64>,
     settings: Settings,
 }
 
@@ -54,7 +57,13 @@ impl Worker {
     pub fn new(core: Core, terms: &CoreTerms, settings: Settings) -> anyhow::Result<Self> {
         let money = terms.currency.as_deref().and_then(Money::of);
         let money = money.context("the bank's ledger has no currency of ISO 4217")?;
-        Ok(Self { core, account: terms.account, money, settings })
+        Ok(Self {
+            core,
+            account: terms.account,
+            money,
+            upgraded: terms.upgraded.map(OnceLock::from).unwrap_or_default(),
+            settings,
+        })
     }
 
     fn deadline(&self) -> u64 {

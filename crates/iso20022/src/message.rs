@@ -208,11 +208,22 @@ impl References {
         })
     }
 
-    /// Whether nothing that these say is untrue of that message.
+    /// Whether nothing that these say is untrue of that message. `NOTPROVIDED` says nothing.
     pub fn may_name(&self, own: &Self) -> bool {
-        let said = [&self.message, &self.transaction, &self.uetr, &self.end_to_end];
-        let mut pairs = said.into_iter().zip([&own.message, &own.transaction, &own.uetr, &own.end_to_end]);
-        pairs.all(|(said, own)| said.as_ref().is_none_or(|it| it == own.as_deref().unwrap_or(NOT_PROVIDED)))
+        fn ids(it: &References) -> [Option<&str>; 5] {
+            [&it.message, &it.instruction, &it.end_to_end, &it.transaction, &it.uetr].map(Option::as_deref)
+        }
+        // Another version is still that kind of message.
+        fn kind(it: &References) -> Option<&str> {
+            it.name.as_deref()?.strip_prefix("pacs.")?.get(..3)
+        }
+        ids(self).into_iter().zip(ids(own)).all(|(said, own)| [None, Some(NOT_PROVIDED), own].contains(&said))
+            && kind(self).is_none_or(|it| Some(it) == kind(own))
+            && self
+                .created
+                .as_ref()
+                .zip(own.created.as_ref())
+                .is_none_or(|(said, own)| values::is_one_time(said, own))
     }
 
     pub fn write_as_original(&self, out: &mut Writer) {

@@ -1,7 +1,7 @@
 //! Why a message was not taken, and the admi.002 that says so.
 
 use serde::Deserialize;
-use vatkeep_client::{Code, Error};
+use vatkeep_client::{Code, Effect, Error};
 
 use crate::{values, xml::Writer};
 
@@ -47,6 +47,11 @@ impl Refusal {
         Self::new(Self::TRY_AGAIN, "AB07", text)
     }
 
+    /// For a failure after the bank has taken the message, which only the bank's own answer may refuse.
+    pub fn in_doubt(self) -> Self {
+        Self::for_now(self.text)
+    }
+
     pub fn write(&self, message_id: Option<&str>) -> String {
         Writer::document("admi.002.001.01", "admi.002.001.01", |out| {
             out.leaf("RltdRef/Ref", message_id.unwrap_or("NOTPROVIDED"));
@@ -63,6 +68,8 @@ impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         let data = error.data.as_ref().and_then(|it| it.decode::<Data>().ok());
         match data {
+            // Whatever its code, the call may have run.
+            _ if error.effect == Effect::InDoubt => Self::for_now(error.message),
             Some(Data { repeat: true, .. }) => Self::for_now(error.message),
             Some(Data { code, .. }) => {
                 let (status, iso) = match &code[..] {

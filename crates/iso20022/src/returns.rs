@@ -1,9 +1,12 @@
 //! A pacs.004, as a part of a return.
 //!
 //! The bank numbers a payment's returns, and a message has no such number. So it takes the part that has its `RtrId`, or
-//! else the next. Whatever the bank answers, it is believed only once that part is seen to carry this message.
+//! else the next, but only once every earlier part has ended and is known to have been another message's in every history. Those
+//! facts never change, so no race or restore gives a message a second part. Whatever the bank answers, it is believed only once that
+//! part is seen to carry this message.
 
 use vatkeep_client::{
+    Code,
     cores::{CorePayment, CoreReturns, Direction, State},
     payments::Return,
     settlement::Party,
@@ -11,10 +14,11 @@ use vatkeep_client::{
 
 use crate::{
     Worker,
-    intake::{Reply, one, unknown},
+    intake::Reply,
     message::{Kind, References},
+    naming::{Claims, lacks_message},
     refusal::{Refusal, Result, bank_code},
-    transfer::{Carried, Transfer},
+    transfer::{Carried, NOT_PROVIDED, Transfer},
 };
 
 /// Another message may take the next part first. After so many, the core is told to try again.
@@ -33,38 +37,42 @@ fn identity(references: &References) -> (bool, Option<&String>) {
 }
 
 fn in_doubt(part: u32) -> Refusal {
-    let why =
-        format!("a restore has lost what part {part} of this payment's return was, so this may be a repeat");
+    let why = format!(
+        "the bank has lost or pruned what part {part} of this payment's return was, so this may be a repeat"
+    );
     Refusal::new(409, "NARR", why + "; check the statement, and call `return_payment` if it is not")
 }
 
 impl Worker {
     pub(crate) async fn give_back(&self, transfer: &Transfer<'_>, key: Option<&str>) -> Result<Reply> {
-        let (amount, details) = (transfer.amount(&self.money)?, transfer.details()?);
-        let bank = transfer.receiver(&self.settings.agents)?;
-        let mut found = self.find(&transfer.message.original()?, key, Direction::In).await?;
-        found.retain(|it| it.direction == Direction::In && bank.is_none_or(|bank| bank == it.bank));
-        found.retain(|it| matches!(it.state, State::Accepted | State::Committed));
-        let first = one(found)?.ok_or_else(unknown)?;
+        let amount = transfer.amount(&self.money)?;
+        let first = self.find_first(transfer, key).await?;
+        let details = transfer.details(first.details.as_ref())?;
+        if first.details.is_none() && (first.awaits_details || details.payee.account == NOT_PROVIDED) {
+            return Err(lacks_message(&first, "name both accounts in `RtrChain` or `OrgnlTxRef`"));
+        }
+        let payer = Party { ledger: first.bank.clone(), account: first.account };
         let mut terms = Return {
             payment: first.id.clone(),
             account: self.account,
             amount: Some(amount),
-            payer: Some(Party { ledger: first.bank.clone(), account: first.account }),
+            payer: Some(payer.clone()),
             details: Some(details),
             ..Return::default()
         };
         let mut answered = None;
         for _ in 0..=MOST_RACES {
-            let CoreReturns { mut parts, restored, .. } = self.core.returns(&first.id).await?;
-            parts.retain(|it| {
-                it.bank == first.bank
-                    && it.details.as_ref().is_none_or(|it| it.return_of.as_ref() == Some(&first.id))
-            });
+            let CoreReturns { parts, restored, .. } = match self.parts_of(&first.id, &payer).await {
+                Err(refusal) if answered.is_some() => return Err(refusal.in_doubt()),
+                parts => parts?,
+            };
             if let Some(reply) = self.report_part(&parts, transfer)? {
                 return Ok(reply);
             }
-            // A refund's number stays used, but a restore loses whose it was. This message may have had that refund.
+            if parts.iter().any(is_open) {
+                return Err(Refusal::for_now("an earlier return of this payment is under way"));
+            }
+            // A refund's number stays used, but the bank may lose whose it was. This message may have had that refund.
             let may_be_restored = restored.is_some_and(|it| first.deadline <= it + LONGEST_MS);
             if let Some(part) = parts.iter().find(|it| may_be_restored && it.state == State::Released) {
                 return Err(in_doubt(number(part)));
@@ -78,14 +86,49 @@ impl Worker {
                 Ok(_) => answered = Some(next),
                 Err(error) => match bank_code(&error).as_deref() {
                     Some("id_used" | "paid_before" | "refunded_before") => answered = Some(next),
-                    Some("part_missing") if parts.iter().any(is_open) => {
-                        return Err(Refusal::for_now("an earlier return of this payment is under way"));
-                    }
                     _ => return Err(error.into()),
                 },
             }
         }
         Err(Refusal::for_now("other returns of this payment are under way"))
+    }
+
+    async fn find_first(&self, transfer: &Transfer<'_>, key: Option<&str>) -> Result<CorePayment> {
+        let (bank, claims) = (transfer.receiver(&self.settings.agents)?, Claims::read(&transfer.message)?);
+        let is_wanted = |it: &CorePayment| {
+            it.direction == Direction::In
+                && matches!(it.state, State::Accepted | State::Committed)
+                && (it.bank.is_empty() || bank.is_none_or(|bank| bank == it.bank))
+        };
+        let found = match key {
+            Some(key) => self.find_by_key(key).await?.filter(is_wanted),
+            None => self.find(&claims, Direction::In, is_wanted).await?,
+        };
+        match found {
+            // A restored bank has only its core's verdict on it.
+            Some(first) if first.bank.is_empty() => Err(Refusal::for_now("that payment is under way")),
+            Some(first) => Ok(first),
+            None if key.is_some() => Err(Refusal::unfit(
+                "NOOR",
+                "the bank has no payment with that key from that bank, or has pruned it",
+            )),
+            None => Err(claims.unknown()),
+        }
+    }
+
+    async fn parts_of(&self, id: &str, payer: &Party) -> Result<CoreReturns> {
+        match self.core.returns_to(id, payer).await {
+            // The bank has yet to be upgraded, and gives those of every payer.
+            Err(error) if error.code == Code::BadArguments => {
+                let mut all = self.core.returns(id).await?;
+                let is_its = |it: &CorePayment| {
+                    it.details.as_ref().is_none_or(|it| it.return_of.as_deref() == Some(id))
+                };
+                all.parts.retain(|it| it.bank == payer.ledger && is_its(it));
+                Ok(all)
+            }
+            parts => Ok(parts?),
+        }
     }
 
     /// `None` if no part is that message's.
@@ -101,6 +144,9 @@ impl Worker {
                     }
                 };
             }
+        }
+        if let Some(part) = parts.iter().find(|it| it.awaits_details) {
+            return Err(lacks_message(part, ""));
         }
         let is_known = |part: &u32| parts.iter().any(|it| number(it) == *part && it.details.is_some());
         let last = parts.iter().map(number).max().unwrap_or_default();

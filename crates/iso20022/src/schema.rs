@@ -136,7 +136,7 @@ impl Restriction {
 
 impl Schema {
     pub(crate) fn read(text: &[u8], version: &str) -> anyhow::Result<Self> {
-        let top = xml::parse(text).map_err(|it| anyhow!(it.text))?;
+        let top = xml::parse_keeping(text, |_| true).map_err(|it| anyhow!(it.text))?;
         let schema = only_part(&top)?;
         ensure!(
             attribute(schema, "targetNamespace")? == format!("{ISO}{version}"),

@@ -14,7 +14,8 @@ use crate::{
 };
 
 const ACCEPTED: [&str; 5] = ["ACCP", "ACTC", "ACSP", "ACSC", "ACCC"];
-/// The bank's limit.
+/// The bank's limits.
+const MOST_CODE_BYTES: usize = 35;
 const MOST_REASON_BYTES: usize = 256;
 
 /// ISO's code for each of the bank's and the escrow's.
@@ -35,6 +36,38 @@ fn iso_code(code: &str) -> Option<&str> {
 
 fn is_iso_code(code: &str) -> bool {
     code.len() == 4 && code.bytes().all(|it| it.is_ascii_uppercase() || it.is_ascii_digit())
+}
+
+/// The two elements that can hold a reason's code, and how many characters each takes.
+const PLACES: [(&str, usize); 2] = [("Rsn/Cd", 4), ("Rsn/Prtry", 35)];
+
+/// The element that has a code, the code there, and its text. The bank and the escrow always give a reason with theirs.
+fn read_reason<'a>(code: &'a str, reason: Option<&'a str>) -> (&'static str, &'a str, String) {
+    let (first, rest) = reason.and_then(|it| it.split_once('\n')).unwrap_or_default();
+    for (path, most) in PLACES {
+        let spelt = first.strip_prefix(path).and_then(|it| it.strip_prefix(' '));
+        if let Some(whole) = spelt.filter(|it| it.starts_with(code) && values::fits(it, most)) {
+            return (path, whole, rest.to_owned());
+        }
+    }
+    let text = reason.unwrap_or_default();
+    match iso_code(code).filter(|_| reason.is_some()) {
+        Some(iso) => (PLACES[0].0, iso, format!("{code}: {text}")),
+        None => (PLACES[usize::from(!is_iso_code(code))].0, code, text.to_owned()),
+    }
+}
+
+/// A code that [`read_reason`] would change is spelt out in the first line of its reason.
+fn write_reason(path: &str, whole: &str, text: &str) -> Verdict {
+    let whole = &whole.replace('\n', " ");
+    let code = &whole[..whole.floor_char_boundary(MOST_CODE_BYTES)];
+    let plain = declined(String::new(), code, text);
+    let (read_path, read_code, _) = read_reason(code, Some(text));
+    if (read_path, read_code) == (path, whole) {
+        plain
+    } else {
+        declined(String::new(), code, &format!("{path} {whole}\n{text}"))
+    }
 }
 
 /// A payment's ID in 35 characters, which is the same in each message about it.
@@ -91,16 +124,8 @@ impl<'a> Status<'a> {
                 out.leaf("TxSts", status);
                 if let Some(code) = code {
                     out.nest("StsRsnInf", |out| {
-                        let mut text = self.reason.unwrap_or_default().to_owned();
-                        match iso_code(code) {
-                            Some(iso) => {
-                                out.leaf("Rsn/Cd", iso);
-                                text = format!("{code}: {text}");
-                            }
-                            None => {
-                                out.prose(if is_iso_code(code) { "Rsn/Cd" } else { "Rsn/Prtry" }, code, 35)
-                            }
-                        }
+                        let (path, shown, text) = read_reason(code, self.reason);
+                        out.prose(path, shown, 35);
                         pieces(&text, 105).for_each(|it| out.leaf("AddtlInf", it));
                     });
                 }
@@ -139,13 +164,17 @@ pub fn verdict(message: &Message) -> Result<Verdict> {
             format!("a verdict is RJCT or one of {accepted}, not `{said:.20}`"),
         ));
     }
-    let nothing = Element::default();
-    let reason = reasons.first().copied().unwrap_or(&nothing);
-    let code = values::identifier(reason, "Rsn/Cd")?.or(values::identifier(reason, "Rsn/Prtry")?);
-    let code = code.as_deref().map_or("MS03", |it| &it[..it.floor_char_boundary(35)]);
-    Ok(declined(
-        String::new(),
-        code,
-        &Vec::from_iter(reason.all("AddtlInf").map(|it| &it.text[..])).join(" "),
-    ))
+    let text =
+        Vec::from_iter(reasons.iter().flat_map(|it| it.all("AddtlInf")).map(|it| &it.text[..])).join(" ");
+    for (reason, (path, most)) in reasons.iter().flat_map(|it| PLACES.map(|place| (it, place))) {
+        if let Some(code) = values::identifier(reason, path)? {
+            // A code that is too long for ISO's list is its sender's own.
+            return Ok(write_reason(
+                if values::fits(&code, most) { path } else { PLACES[1].0 },
+                &code,
+                &text,
+            ));
+        }
+    }
+    Ok(write_reason(PLACES[0].0, "MS03", &text))
 }

@@ -20,7 +20,7 @@ fn read(text: impl AsRef<[u8]>) -> Result<(String, i64, String)> {
     let top = xml::parse(text.as_ref())?;
     let transfer = Transfer::read(Message::within(&top)?)?;
     let id = transfer.references.payment_ids(transfer.day()).next().unwrap();
-    let data = String::from_utf8(transfer.details()?.data.unwrap().0).unwrap();
+    let data = String::from_utf8(transfer.details(None)?.data.unwrap().0).unwrap();
     Ok((id, transfer.amount(&Money::of("EUR").unwrap())?, data))
 }
 
@@ -98,7 +98,11 @@ fn a_bad_message_is_refused_with_its_cause() {
         (HEADER.replace("008", "004") + bare, "FF01", "`MsgDefIdr`"),
         (HEADER.replace("<MsgDefIdr>", "<CpyDplct>COPY</CpyDplct><MsgDefIdr>") + bare, "FF01", "a copy"),
         (bare.repeat(2), "FF01", "several"),
-        (format!("<a xmlns:p='{}'><p:b/></a>", "u".repeat(257)), "FF01", "a namespace may have"),
+        (
+            format!("<Document xmlns:p='{}'><p:b/></Document>", "u".repeat(257)),
+            "FF01",
+            "a namespace may have",
+        ),
         (changed("</RmtInf>", &format!("</RmtInf>{forged}")), "FF01", "named `Message`"),
         ("<a>".repeat(100_000), "FF01", "deep"),
         (String::new(), "FF01", "no `Document`"),

@@ -15,6 +15,20 @@ use crate::{
 
 pub const NOT_PROVIDED: &str = "NOTPROVIDED";
 
+#[derive(Clone, Copy)]
+pub struct Account<'a> {
+    pub number: &'a str,
+    pub is_iban: bool,
+}
+
+/// In an element such as `CdtrAcct`.
+pub fn account_at<'a>(parent: &'a Element, path: &str) -> Result<Option<Account<'a>>> {
+    let Some(account) = parent.find(path)? else { return Ok(None) };
+    let iban = account.text_at("Id/IBAN")?;
+    let number = iban.or(account.text_at("Id/Othr/Id")?).filter(|it| !["", NOT_PROVIDED].contains(it));
+    Ok(number.map(|number| Account { number, is_iban: iban.is_some() }))
+}
+
 pub struct Transfer<'a> {
     pub message: Message<'a>,
     pub transaction: &'a Element,
@@ -88,9 +102,10 @@ impl<'a> Transfer<'a> {
     /// An agent that is not in the table, such as the scheme itself, is passed over.
     pub fn receiver<'b>(&self, agents: &'b Agents) -> Result<Option<&'b str>> {
         let (own, group) = (Some(self.transaction), Some(self.message.group));
+        let between = if self.is_return() { "RtrChain/IntrmyAgt1" } else { "IntrmyAgt1" };
         Self::first_bank(
             agents,
-            [(own, "InstdAgt"), (group, "InstdAgt"), (own, "IntrmyAgt1"), self.creditors_agent()],
+            [(own, "InstdAgt"), (group, "InstdAgt"), (own, between), self.creditors_agent()],
         )
     }
 
@@ -111,27 +126,54 @@ impl<'a> Transfer<'a> {
         claims.into_iter().try_fold(true, |all, claim| Ok(all && claim?.is_none_or(|it| it == bank)))
     }
 
-    fn holder(&self, role: &str) -> Result<Holder> {
-        let (within, party) = if self.is_return() { ("RtrChain/", "/Pty") } else { ("", "") };
-        let text = |path: String| self.transaction.text_at(&path);
-        let iban = text(format!("{within}{role}Acct/Id/IBAN"))?;
-        let account = iban.or(text(format!("{within}{role}Acct/Id/Othr/Id"))?).filter(|it| !it.is_empty());
-        let name = text(format!("{within}{role}{party}/Nm"))?.unwrap_or_default();
-        Ok(Holder { account: account.unwrap_or(NOT_PROVIDED).to_owned(), name: name.to_owned() })
+    /// The debtor's and the creditor's.
+    pub fn accounts(&self) -> Result<[Option<Account<'a>>; 2]> {
+        let at = |path| account_at(self.transaction, path);
+        Ok(match self.is_return() {
+            true => [at("RtrChain/DbtrAcct")?, at("RtrChain/CdtrAcct")?],
+            false => [at("DbtrAcct")?, at("CdtrAcct")?],
+        })
+    }
+
+    /// What a return leaves out is as in its first payment, turned round. If the bank lacks that, its own copy of that counts.
+    fn holders(&self, first: Option<&Details>) -> Result<[Holder; 2]> {
+        let holder = |account: Option<Account>, role, other, first: Option<&Holder>| {
+            let text =
+                |path: String| Ok::<_, Refusal>(self.transaction.text_at(&path)?.filter(|it| !it.is_empty()));
+            let (mut account, mut name) = (account.map(|it| it.number), text(format!("{role}/Nm"))?);
+            if self.is_return() {
+                let copied = account_at(self.transaction, &format!("OrgnlTxRef/{other}Acct"))?;
+                account = account.or(first.map(|it| &it.account[..])).or(copied.map(|it| it.number));
+                let copied = text(format!("OrgnlTxRef/{other}/Pty/Nm"))?;
+                name = text(format!("RtrChain/{role}/Pty/Nm"))?.or(first.map(|it| &it.name[..])).or(copied);
+            }
+            let (account, name) =
+                (account.unwrap_or(NOT_PROVIDED).to_owned(), name.unwrap_or_default().to_owned());
+            Ok::<_, Refusal>(Holder { account, name })
+        };
+        let [debtors, creditors] = self.accounts()?;
+        Ok([
+            holder(debtors, "Dbtr", "Cdtr", first.map(|it| &it.payee))?,
+            holder(creditors, "Cdtr", "Dbtr", first.map(|it| &it.payer))?,
+        ])
     }
 
     /// Whether they have its accounts, since one core may go by either.
     pub fn agrees_with(&self, Details { payer, payee, .. }: &Details) -> Result<bool> {
-        Ok(self.holder("Dbtr")?.account == payer.account && self.holder("Cdtr")?.account == payee.account)
+        Ok(self.accounts()?.into_iter().zip([payer, payee]).all(|(own, holder)| match own {
+            Some(own) => own.number == holder.account,
+            None => self.is_return() || holder.account == NOT_PROVIDED,
+        }))
     }
 
-    /// The whole document is their `data`. The rest is for a core that does not read it.
-    pub fn details(&self) -> Result<Details> {
+    /// The whole document is their `data`. The rest is for a core that does not read it. A return has its `first` payment's.
+    pub fn details(&self, first: Option<&Details>) -> Result<Details> {
+        let [payer, payee] = self.holders(first)?;
         let lines = self.transaction.find("RmtInf")?.into_iter().flat_map(|it| it.all("Ustrd"));
         let remittance = Vec::from_iter(lines.map(|it| &it.text[..])).join("\n");
         Ok(Details {
-            payer: self.holder("Dbtr")?,
-            payee: self.holder("Cdtr")?,
+            payer,
+            payee,
             end_to_end_id: self.references.end_to_end.clone(),
             remittance: Some(remittance).filter(|it| !it.is_empty()),
             data: Some(Bytes(self.message.document.write().into_bytes())),

@@ -80,6 +80,12 @@ pub fn date_time(text: &str) -> Option<Day> {
     rest.strip_prefix('T').is_some_and(is_time).then_some(day)
 }
 
+/// Of two that [`date_time`] takes. A core may drop a fraction of a second or a zone, or give the time in another zone.
+pub fn is_one_time(one: &str, other: &str) -> bool {
+    let second = |it: &str| it.parse::<Timestamp>().ok().map(|it| it.as_second());
+    second(one).zip(second(other)).map_or(one[..19] == other[..19], |(one, other)| one == other)
+}
+
 pub fn fits(text: &str, most: usize) -> bool {
     (1..=most).contains(&text.chars().count()) && text.chars().all(is_char)
 }
@@ -89,7 +95,14 @@ pub fn is_uetr(text: &str) -> bool {
     text.len() == 36 && !text.contains(char::is_uppercase) && Uuid::try_parse(text).is_ok_and(is_random)
 }
 
+/// By ISO 13616: its country's length and form, and its check digits.
 pub fn is_iban(text: &str) -> bool {
+    has_ibans_shape(text)
+        && text.parse::<iban::Iban>().is_ok_and(|it| iban::IbanLike::electronic_str(&it) == text)
+}
+
+/// As much as a schema checks.
+pub fn has_ibans_shape(text: &str) -> bool {
     let bytes = text.as_bytes();
     (5..=34).contains(&bytes.len())
         && bytes.iter().all(u8::is_ascii_alphanumeric)

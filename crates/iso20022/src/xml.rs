@@ -20,6 +20,7 @@ const INSTANCE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 const XML: &str = "http://www.w3.org/XML/1998/namespace";
 const MOST_DEPTH: usize = 48;
 const MOST_ATTRIBUTES: usize = 32;
+const MOST_WRAPPERS_ATTRIBUTES: usize = 128;
 /// One that is declared once may be copied for each element.
 const MOST_NAMESPACE_BYTES: usize = 256;
 pub const SPACE: [char; 4] = [' ', '\t', '\n', '\r'];
@@ -80,6 +81,21 @@ fn checked_namespace(namespace: &str) -> Result<&str, String> {
     is_plain.then_some(namespace).ok_or_else(|| format!("`{namespace}` is no plain namespace"))
 }
 
+/// Of a header or a wrapper, which goes no further. It keeps only its name and its plain attributes.
+fn begin_wrapper(start: &BytesStart) -> Result<Element, String> {
+    let mut attributes = Vec::new();
+    for (count, attribute) in start.attributes().enumerate() {
+        let attribute = attribute.map_err(|it| it.to_string())?;
+        if count == MOST_WRAPPERS_ATTRIBUTES {
+            return Err(format!("an element may have {MOST_WRAPPERS_ATTRIBUTES} attributes"));
+        }
+        let value = attribute.normalized_value(XmlVersion::Implicit1_0).map_err(|it| it.to_string())?;
+        let (name, value) = (attribute.key.into_inner().into(), value.into_owned());
+        attributes.push(Attribute { namespace: String::new(), name, value });
+    }
+    Ok(Element { name: start.local_name().into_inner().into(), attributes, ..Element::default() })
+}
+
 fn begin(start: &BytesStart, names: &NamespaceResolver, parent: &Element) -> Result<Element, String> {
     let (found, name) = names.resolve_element(start.name());
     let namespace = match self::namespace(found)? {
@@ -118,15 +134,20 @@ fn begin(start: &BytesStart, names: &NamespaceResolver, parent: &Element) -> Res
     Ok(Element { namespace, name, attributes, text: String::new(), children: Vec::new() })
 }
 
-fn read(reader: &mut NsReader<&[u8]>, is_ascii: bool) -> Result<Element, String> {
+fn read(
+    reader: &mut NsReader<&[u8]>,
+    is_ascii: bool,
+    is_kept: impl Fn(&str) -> bool,
+) -> Result<Element, String> {
     // The text since the last tag.
     let (mut open, mut text) = (vec![Element::default()], String::new());
     loop {
         let event = reader.read_event().map_err(|it| it.to_string())?;
+        let is_within = open[1..].iter().any(|it| is_kept(&it.name));
         let (depth, last) = (open.len(), open.last_mut().expect("only the end takes the first"));
         let is_leaf = matches!(event, Event::End(_)) && last.children.is_empty();
         if matches!(event, Event::Start(_) | Event::End(_) | Event::Eof) && !is_leaf {
-            if !is_space(&text) {
+            if (is_within || depth == 1) && !is_space(&text) {
                 return Err(format!("the text `{:.40}` stands beside elements", text.trim()));
             }
             text.clear();
@@ -134,7 +155,10 @@ fn read(reader: &mut NsReader<&[u8]>, is_ascii: bool) -> Result<Element, String>
         match event {
             Event::Start(_) if depth > MOST_DEPTH => return Err(format!("it nests over {MOST_DEPTH} deep")),
             Event::Start(start) => {
-                let element = begin(&start, reader.resolver(), last)?;
+                let element = match is_within || is_kept(start.local_name().into_inner()) {
+                    true => begin(&start, reader.resolver(), last)?,
+                    false => begin_wrapper(&start)?,
+                };
                 open.push(element);
             }
             Event::End(_) => {
@@ -167,12 +191,17 @@ fn read(reader: &mut NsReader<&[u8]>, is_ascii: bool) -> Result<Element, String>
 
 /// Returns an element with no name, which holds those at the top. A header may stand beside its document there.
 pub fn parse(bytes: &[u8]) -> Result<Element> {
+    parse_keeping(bytes, |name| name == "Document")
+}
+
+/// Only the elements that are kept, with all that they hold, must be fit to be written again.
+pub fn parse_keeping(bytes: &[u8], is_kept: impl Fn(&str) -> bool) -> Result<Element> {
     let text = str::from_utf8(bytes).ok().filter(|it| !it.contains('\0'));
     let text = text.ok_or_else(|| Refusal::malformed("a message must be in UTF-8"))?;
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     let mut reader = NsReader::from_str(text);
     reader.config_mut().expand_empty_elements = true;
-    read(&mut reader, text.is_ascii()).map_err(|why| {
+    read(&mut reader, text.is_ascii(), is_kept).map_err(|why| {
         let before = &bytes[..bytes.len().min(reader.buffer_position() as usize)];
         Refusal::malformed(format!("line {}: {why}", before.split(|it| *it == b'\n').count()))
     })

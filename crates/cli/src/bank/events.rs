@@ -21,8 +21,12 @@ pub fn event(row: &Value) -> Value {
         let payers = BTreeSet::from_iter(debits.map(|leg| fields(leg, &["ledger", "account"]).to_string()));
         json!(["outcome", row["id"], row["outcome"], payers, row["settled_by"].is_null()])
     } else if payment["outcome"] == "refused" {
-        // Its ID is unused, so other orders may have it.
-        json!(["refusal", fields(payment, &["account", "id", "payee", "amount", "deadline"])])
+        // Its ID is unused, so other orders may have it, and this one may be given again.
+        let terms = fields(payment, &["account", "id", "payee", "amount", "deadline"]);
+        match &row["refused_before"] {
+            Value::Null => json!(["refusal", terms]),
+            count => json!(["refusal", terms, count]),
+        }
     } else if !payment.is_null() {
         json!(["payment", fields(payment, &["account", "id", "outcome"])])
     } else if !request.is_null() {

@@ -4,7 +4,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{Payment, RequestStatus, parse_cursor};
-use crate::{Bell, Page, SLICE_ROWS};
+use crate::{Bell, Page, SLICE_ROWS, messages::Outcome};
 
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
@@ -17,6 +17,9 @@ pub struct Notice {
     /// One that this bank has made.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request: Option<RequestStatus>,
+    /// How often an order on the same terms was refused before this one was.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "refused_before")]
+    pub refused_before: Option<u32>,
 }
 
 /// As a [`Page`].
@@ -40,6 +43,9 @@ pub struct Notices {
     rows: Map<u64, Notice>,
     /// The last row of each history that has written or shown any.
     ends: Map<u64, u64>,
+    /// How often each order has been refused, by its deadline and a digest of its other terms.
+    #[map(name = "refusals")]
+    refusals: Map<(Time, u64), u32>,
     last: u64,
     news: Bell,
     /// Tells its histories from those of a vat whose place it has taken. Version 0.6 left it at zero.
@@ -127,11 +133,25 @@ impl Notices {
         self.has_skipped_0_7 |= self.upgraded.is_none();
         self.upgraded = Some(self.upgraded());
         self.last += 1;
-        let notice =
-            Notice { number: self.last, at: now(), payment: payment.cloned(), request: request.cloned() };
+        let refused = payment.filter(|it| it.outcome == Outcome::Refused);
+        let refused_before = refused.and_then(|it| self.count_refusal(it));
+        let (payment, request) = (payment.cloned(), request.cloned());
+        let notice = Notice { number: self.last, at: now(), payment, request, refused_before };
         self.rows.insert(&self.last, &notice);
         self.ends.insert(&self.history(), &self.last);
         self.news.ring();
+    }
+
+    /// Returns how many came before, if any did.
+    fn count_refusal(
+        &mut self,
+        Payment { id, account, payee, amount, deadline, .. }: &Payment,
+    ) -> Option<u32> {
+        let terms = crate::digest(&format!("{account}\n{amount}\n{}\n{}\n{id}", payee.account, payee.ledger));
+        let key = (deadline.unwrap_or_default(), terms);
+        let before = self.refusals.get(&key);
+        self.refusals.insert(&key, &before.map_or(1, |it| it + 1));
+        before
     }
 
     pub(super) fn listen(&mut self) -> Promise<()> {
@@ -161,7 +181,7 @@ impl Notices {
         let old =
             Vec::from_iter(self.rows.iter().take_while(|(_, row)| row.at < before).take(SLICE_ROWS).sliced());
         old.iter().for_each(|(number, _)| _ = self.rows.remove(number));
-        old.is_empty()
+        old.is_empty() && self.refusals.remove_range(&(Time(0), 0), &(before, 0), SLICE_ROWS) == 0
     }
 }
 

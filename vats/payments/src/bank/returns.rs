@@ -59,6 +59,13 @@ pub(super) fn stem(id: &str) -> String {
     format!("{PREFIX}{}~", &id[..id.floor_char_boundary(SHOWN_ID_BYTES)])
 }
 
+/// All but the number of its part, of the ID of each return of the payment that has this credit.
+pub(super) fn root_for(id: &str, super::Line { payer, payee, account, .. }: &super::Line) -> Option<String> {
+    let (payer, payee) = payer.as_ref().zip(payee.as_ref())?;
+    let whose = digest(&format!("{id}\n{}\n{}\n{}\n{account}", payer.ledger, payer.account, payee.ledger));
+    Some(format!("{}{whose:016x}~", stem(id)))
+}
+
 impl Bank {
     /// The address of a ledger that a line names. An escrow's name for a ledger never changes its meaning.
     pub(super) fn locate(&mut self, name: &str, escrow: Option<&String>, line: u64) -> Promise<String> {
@@ -71,7 +78,7 @@ impl Bank {
         })
     }
 
-    fn credits(&self, Return { payment, account, payer, .. }: &Return) -> Vec<super::Line> {
+    pub(super) fn credits(&self, Return { payment, account, payer, .. }: &Return) -> Vec<super::Line> {
         self.history.read(|history| {
             history.lines_of(payment, *account, super::history::Kind::Credits(payer.as_ref()))
         })
@@ -109,14 +116,11 @@ impl Bank {
             lines.iter().all(|it| it.payer == first.payer),
             "several have paid under that ID; give the `payer`"
         );
-        let (Some(payer), Some(payee)) = (&first.payer, &first.payee) else {
+        let (Some(payer), Some(root)) = (&first.payer, root_for(id, first)) else {
             bail!(
                 "`{id}` had several payers, or is from before version 0.6, so its line does not say whom to pay"
             );
         };
-        let whose =
-            digest(&format!("{id}\n{}\n{}\n{}\n{account}", payer.ledger, payer.account, payee.ledger));
-        let root = format!("{}{whose:016x}~", stem(id));
         let key = |part: u32| (*account, format!("{root}{part}"));
 
         let mut left = lines.iter().fold(0_i64, |sum, line| sum.saturating_add(line.amount));

@@ -6,20 +6,20 @@ use vatkeep_testkit::Pending;
 
 use super::*;
 
-const ACCOUNT: u64 = 9;
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const ACCOUNT: u64 = 9;
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
 /// A bank's core, as the manual says to write one. It fails if a key has two ends.
-struct Books<'w> {
-    core: Remote<'w, Core>,
-    cursor: Option<String>,
-    verdicts: BTreeMap<String, Verdict>,
-    ends: BTreeMap<String, CoreRow>,
+pub(super) struct Books<'w> {
+    pub core: Remote<'w, Core>,
+    pub cursor: Option<String>,
+    pub verdicts: BTreeMap<String, Verdict>,
+    pub ends: BTreeMap<String, CoreRow>,
 }
 
 impl Books<'_> {
     /// It declines a payee whose name is `Nobody`.
-    fn read(&mut self, world: &World) {
+    pub fn read(&mut self, world: &World) {
         let page = self.core.follow(&self.cursor, None, None);
         world.run();
         let Some(Ok(page)) = page.poll() else { return };
@@ -35,30 +35,30 @@ impl Books<'_> {
         self.cursor = Some(page.next);
     }
 
-    fn open(&self) -> Vec<Verdict> {
+    pub fn open(&self) -> Vec<Verdict> {
         self.verdicts.values().filter(|it| !self.ends.contains_key(&it.key)).cloned().collect()
     }
 
-    fn work(&mut self, world: &World) {
+    pub fn work(&mut self, world: &World) {
         self.read(world);
         _ = self.core.answer(self.open());
         world.run();
     }
 
-    fn total(&self) -> i64 {
+    pub fn total(&self) -> i64 {
         let paid = self.ends.values().filter(|it| it.event == Event::Committed);
         paid.map(|it| if it.direction == Direction::In { it.amount } else { -it.amount }).sum()
     }
 }
 
 /// North and South have cores, and West has none.
-struct Cores<'w> {
-    scheme: Scheme<'w>,
-    books: [Books<'w>; 2],
+pub(super) struct Cores<'w> {
+    pub scheme: Scheme<'w>,
+    pub books: [Books<'w>; 2],
 }
 
 impl<'w> Cores<'w> {
-    fn new(world: &'w World) -> Self {
+    pub fn new(world: &'w World) -> Self {
         let scheme = Scheme::new(world);
         let books = [0, 1].map(|it| {
             scheme.ledgers[it].open_accounts(ACCOUNT, 1, 0, Some(true)).wait().unwrap();
@@ -69,12 +69,12 @@ impl<'w> Cores<'w> {
         Self { scheme, books }
     }
 
-    fn order(&self, id: &str, payee: &str, amount: i64) -> Order {
+    pub fn order(&self, id: &str, payee: &str, amount: i64) -> Order {
         let deadline = Some(self.scheme.world.now() + 10 * SECOND);
         Order { account: ACCOUNT, deadline, details: Some(details(payee)), ..order(id, "@south", amount) }
     }
 
-    fn work(&mut self, seconds: u32) {
+    pub fn work(&mut self, seconds: u32) {
         for _ in 0..seconds {
             self.books.iter_mut().for_each(|books| books.work(self.scheme.world));
             self.scheme.world.advance(SECOND);
@@ -82,7 +82,7 @@ impl<'w> Cores<'w> {
     }
 
     #[track_caller]
-    fn finish(&mut self, call: Pending<'w, Payment>) -> Result<Payment, Error> {
+    pub fn finish(&mut self, call: Pending<'w, Payment>) -> Result<Payment, Error> {
         for _ in 0..100 {
             match call.poll() {
                 Some(answer) => return answer,
@@ -93,13 +93,13 @@ impl<'w> Cores<'w> {
     }
 
     #[track_caller]
-    fn pay(&mut self, order: &Order) -> String {
+    pub fn pay(&mut self, order: &Order) -> String {
         fate(self.finish(self.books[0].core.pay(order)))
     }
 
     /// Nothing is pending, and each core's total is its position. Returns South's.
     #[track_caller]
-    fn check(&mut self) -> i64 {
+    pub fn check(&mut self) -> i64 {
         self.work(25);
         for (books, ledger) in self.books.iter().zip(self.scheme.ledgers) {
             let funds = ledger.balance(ACCOUNT).wait().unwrap();
@@ -111,14 +111,20 @@ impl<'w> Cores<'w> {
         self.books[1].total()
     }
 
-    fn look_up(&self, bank: usize, id: &str) -> Vec<(State, Option<Details>)> {
+    pub fn look_up(&self, bank: usize, id: &str) -> Vec<(State, Option<Details>)> {
         Vec::from_iter(
-            self.books[bank].core.look_up(id).wait().unwrap().into_iter().map(|it| (it.state, it.details)),
+            self.books[bank]
+                .core
+                .look_up(id, None)
+                .wait()
+                .unwrap()
+                .into_iter()
+                .map(|it| (it.state, it.details)),
         )
     }
 }
 
-fn details(payee: &str) -> Details {
+pub(super) fn details(payee: &str) -> Details {
     Details {
         payer: Party {
             account: "DE02120300000000202051".into(), name: "अनिता शर्मा".into()
@@ -461,7 +467,7 @@ fn pruning_forgets_only_what_has_ended_and_then_claims_nothing() {
     world.run();
     cores.books[1].read(&world);
     (0..2).for_each(|bank| cores.scheme.prune_bank(bank));
-    assert_eq!([cores.look_up(0, "p"), cores.look_up(1, "p")], [[], []]);
+    assert_eq!([cores.look_up(0, "p"), cores.look_up(1, "p")], [vec![(State::TooOld, None)], vec![]]);
     assert_eq!(cores.books[1].core.answer(verdicts).wait().unwrap(), [State::TooOld]);
     assert_eq!(fate(cores.finish(open)), "committed");
     assert_eq!(cores.pay(&cores.order("p", "Bo", 100)), "error: paid_before");

@@ -35,13 +35,8 @@ impl Entries {
         self.rows.set_many([(name, None::<Bytes>)]);
     }
 
-    pub fn named<'a>(&'a self, id: &'a str) -> impl Iterator<Item = (Name, Entry)> + 'a {
-        let rows = self.rows.iter_from(&(id.to_owned(), 0, 0));
-        rows.map_while(move |(name, row)| (name.0 == id).then(|| (name, unpack(&row))))
-    }
-
-    pub fn beginning_with<'a>(&'a self, stem: &'a str) -> impl Iterator<Item = (Name, Entry)> + 'a {
+    pub fn beginning_with<'a>(&'a self, stem: &'a str) -> impl Iterator<Item = Name> + 'a {
         let rows = self.rows.iter_from(&(stem.to_owned(), 0, 0));
-        rows.map_while(move |(name, row)| name.0.starts_with(stem).then(|| (name, unpack(&row))))
+        rows.map(|(name, _)| name).take_while(move |name| name.0.starts_with(stem))
     }
 }

@@ -1,13 +1,16 @@
 //! What a core is told: each offer, and each payment's end. The rows of one crank are stored together, as a *chunk*.
 
+use std::{iter::repeat, ops::Not};
+
 use vatkeep_sdk::prelude::*;
 
-use super::{Clearing, Details, Entry, Name, details::parse_hash, direction, pack, parcels::Opened, unpack};
+use super::{Clearing, Details, Entry, Name, direction, identity::key, pack, unpack, unpack_extended};
 use crate::{bank::notices, page_rows, refusal};
 
-/// A page ends once it has so many bytes of details, or has read so many to find them.
+/// A page ends once it has so many bytes of details.
 const PAGE_BYTES: usize = 1 << 20;
-const READ_BYTES: usize = 8 << 20;
+/// The end of the year 9999. A settlement's reference may give any number as a deadline, and not every core could read a later one.
+const LAST_TIME: Time = Time(253_402_300_799_999);
 
 #[record]
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -65,12 +68,16 @@ pub struct CorePayment {
     pub reason: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub details: Option<Details>,
+    /// A restore has lost them, and the other bank has yet to say whether it has them.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub awaits_details: bool,
 }
 
 #[record]
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct CoreRow {
     pub number: u64,
+    /// A commit has its line's.
     pub at: Time,
     /// With the event, it is the same whenever the row comes again.
     pub key: String,
@@ -90,6 +97,9 @@ pub struct CoreRow {
     /// Only such a line has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
+    /// How many such lines came just before it with the same ID, direction and other side, as legs of one settlement do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_legs: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub details: Option<Details>,
 }
@@ -112,36 +122,25 @@ pub struct CorePage {
 #[derive(Clone, PartialEq, Eq, Debug)]
 pub struct CoreReturns {
     pub parts: Vec<CorePayment>,
-    /// No earlier than the bank's last restore, which may have lost parts that were refunded.
+    /// The bank may lack parts that were refunded up to then: it was restored or deployed anew, or has pruned them.
     pub restored: Option<Time>,
 }
 
 /// A payment as it then was. A line that no offer came before has what tells it from others under its ID, and its reference.
 pub(super) type Happening = (Name, Entry, Option<(u64, Option<String>)>);
 
-pub(super) fn key((id, high, low): &Name, Time(deadline): Time) -> String {
-    match high {
-        0 => format!("{id}~{low}~out"),
-        _ => format!("{id}~{deadline}~{high:016x}{low:016x}"),
-    }
-}
-
-/// Also returns an offer's deadline.
-pub(super) fn parse_key(key: &str) -> Result<(Name, Time)> {
-    let parse = || {
-        let (rest, last) = key.rsplit_once('~')?;
-        let (id, number) = rest.rsplit_once('~').filter(|it| it.0.len() <= crate::MAX_ID_BYTES)?;
-        let (id, number) = (id.to_owned(), number.parse().ok()?);
-        match last {
-            "out" => Some(((id, 0, number), Time(0))),
-            _ => parse_hash(last).filter(|it| it.0 != 0).map(|(high, low)| ((id, high, low), Time(number))),
-        }
-    };
-    parse().ok_or_else(|| format!("`{}` is no payment's key", &key[..key.floor_char_boundary(200)]).into())
+/// What a commit's row has from its line.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) struct Booking {
+    pub at: Time,
+    pub earlier_legs: u32,
+    /// Its details are being fetched. One who asks for whole rows gets only the one that follows those.
+    pub is_withheld: bool,
 }
 
 impl Entry {
     pub(super) fn show(self, name: &Name, details: Option<Details>) -> CorePayment {
+        let awaits_details = self.awaits_details();
         let (Self { bank, terms, state, .. }, (code, reason)) = (self.clone(), self.why.unzip());
         CorePayment {
             key: key(name, terms.deadline),
@@ -151,15 +150,16 @@ impl Entry {
             bank,
             account: terms.account,
             amount: terms.amount,
-            deadline: terms.deadline,
+            deadline: terms.deadline.min(LAST_TIME),
             code,
             reason: reason.flatten(),
             details,
+            awaits_details,
         }
     }
 }
 
-fn row(number: u64, at: Time, (name, entry, line): Happening, details: Option<Details>) -> CoreRow {
+fn row(number: u64, booking: Booking, (name, entry, line): Happening, details: Option<Details>) -> CoreRow {
     let (Entry { bank, terms, state, why, .. }, direction) = (entry, direction(&name));
     let event = match state {
         State::Committed => Event::Committed,
@@ -168,13 +168,13 @@ fn row(number: u64, at: Time, (name, entry, line): Happening, details: Option<De
     };
     let (key, deadline, reference) = match line {
         Some((digest, reference)) => (format!("{}~{digest:016x}~line", name.0), None, reference),
-        None => (key(&name, terms.deadline), Some(terms.deadline), None),
+        None => (key(&name, terms.deadline), Some(terms.deadline).filter(|it| *it <= LAST_TIME), None),
     };
     let ((code, reason), id, account, amount) = (why.unzip(), name.0, terms.account, terms.amount);
     let reason = reason.flatten();
     CoreRow {
         number,
-        at,
+        at: booking.at,
         key,
         direction,
         event,
@@ -186,6 +186,7 @@ fn row(number: u64, at: Time, (name, entry, line): Happening, details: Option<De
         code,
         reason,
         reference,
+        earlier_legs: Some(booking.earlier_legs).filter(|it| *it > 0),
         details,
     }
 }
@@ -196,17 +197,19 @@ impl Clearing {
         let history = self.identity ^ incarnation();
         if history != self.history {
             self.histories.insert(&std::mem::replace(&mut self.history, history), &self.last_row);
+            self.inherited = self.serial;
             self.restored = vatkeep_sdk::kernel_may_have_lost_state().then(now);
         }
     }
 
-    pub(super) fn append(&mut self, rows: &[Happening]) {
+    /// Either each has a booking, or none.
+    pub(super) fn append(&mut self, rows: &[Happening], bookings: &[Booking]) {
         if rows.is_empty() || self.account.is_none() {
             return;
         }
         self.enter_history();
         self.last_row += rows.len() as u64;
-        self.chunks.insert(&self.last_row, &pack(&(now(), rows)));
+        self.chunks.insert(&self.last_row, &pack(&(now(), rows, bookings)));
         self.news.ring();
     }
 
@@ -240,25 +243,32 @@ impl Clearing {
     ) -> Result<CorePage> {
         let (start, is_restored) = self.start(after)?;
         let happenings = self.chunks.iter_after(Some(&start)).flat_map(|(last, chunk)| {
-            let (at, rows): (Time, Vec<Happening>) = unpack(&chunk);
-            (last + 1 - rows.len() as u64..).zip(rows).map(move |(number, it)| (number, at, it))
+            let ((at, rows), bookings): ((Time, Vec<Happening>), Vec<Booking>) = unpack_extended(&chunk);
+            let bookings =
+                bookings.into_iter().chain(repeat(Booking { at, earlier_legs: 0, is_withheld: false }));
+            (last + 1 - rows.len() as u64..).zip(bookings.zip(rows))
         });
-        let (mut rows, mut opened, mut bytes) = (Vec::new(), Opened::default(), 0);
-        for (number, at, it) in happenings.skip_while(|it| it.0 <= start).take(page_rows(limit)) {
+        let (mut rows, mut last, mut bytes) = (Vec::new(), start, 0);
+        for (number, (booking, it)) in
+            happenings.skip_while(|it| it.0 <= start).take(page_rows(limit)).sliced()
+        {
+            last = number;
             let spot = match &it {
+                _ if is_whole && booking.is_withheld => continue,
                 (_, Entry { state: State::Offered, details, .. }, _) => *details,
                 (name, entry, None) if is_whole => entry.details.or_else(|| self.entries.get(name)?.details),
                 _ => None,
             };
-            let packed = spot.and_then(|spot| opened.details(self, spot));
-            bytes += packed.map_or(0, <[u8]>::len);
-            rows.push(row(number, at, it, packed.map(Details::unpack)));
-            if bytes >= PAGE_BYTES || opened.bytes >= READ_BYTES {
+            let details = self.with_details(spot, |packed| {
+                bytes += packed.len();
+                Details::unpack(packed)
+            });
+            rows.push(row(number, booking, it, details));
+            if bytes >= PAGE_BYTES {
                 break;
             }
         }
         vatkeep_sdk::declare_items(rows.len());
-        let last = start + rows.len() as u64;
         let (next, more) = (notices::own_cursor(self.history, last), last < self.last_row);
         Ok(CorePage {
             rows,
@@ -269,18 +279,10 @@ impl Clearing {
         })
     }
 
-    pub(super) fn list(&self, entries: impl Iterator<Item = (Name, Entry)>) -> Vec<CorePayment> {
-        let mut opened = Opened::default();
-        Vec::from_iter(entries.map(|(name, entry)| {
-            let details = entry.details.and_then(|spot| opened.details(self, spot)).map(Details::unpack);
-            entry.show(&name, details)
-        }))
-    }
-
     /// Returns whether there was nothing to delete.
     pub(super) fn prune_rows(&mut self, before: Time) -> bool {
-        let old = self.chunks.iter().take_while(|(_, chunk)| unpack::<Time>(chunk) < before);
-        let old = Vec::from_iter(old.map(|it| it.0).take(10));
+        let old = self.chunks.iter().sliced().take_while(|(_, chunk)| unpack::<Time>(chunk) < before);
+        let old = Vec::from_iter(old.map(|it| it.0).take(crate::SLICE_ROWS));
         self.chunks.set_many(old.iter().map(|last| (last, None::<Bytes>)));
         self.pruned_rows = old.last().copied().unwrap_or(self.pruned_rows);
         old.is_empty()

@@ -2,11 +2,16 @@
 
 use vatkeep_sdk::{Batch, Eventual, Replies, prelude::*};
 
-use super::{Clearing, ClearingCalls, CorePage, CorePayment, State, Verdict, clearing, feed::CoreReturns};
+use super::{
+    Clearing, ClearingCalls, CorePage, CorePayment, State, Verdict, clearing, feed::CoreReturns, looking_up,
+    receiving,
+};
 use crate::{
     bank::{Bank, BankCalls, Order, Payment, Period, Return, Statement, clerk},
     companion::{self, Companion, Deed, admit, be_informed},
-    for_now, refusal,
+    for_now,
+    messages::Side,
+    refusal,
 };
 
 const MOST_RANGES: usize = 100;
@@ -159,6 +164,9 @@ pub struct CoreTerms {
     /// The settlement account.
     pub account: u64,
     pub currency: Option<String>,
+    /// Up to then the bank's entries in ISO 20022 had references of an earlier form, which they keep.
+    #[serde(default)]
+    pub upgraded: Option<Time>,
 }
 
 /// All that a bank's core needs. It pays only from the settlement account.
@@ -184,7 +192,8 @@ fn check_account(bank: Ref<Bank>, account: u64) -> Result<()> {
 impl Core {
     pub async fn terms(this: Ref<Self>) -> Result<CoreTerms> {
         admit(this.read(|it| it.of), async |bank| {
-            Ok(CoreTerms { account: own_account(bank)?, currency: Bank::currency(bank).await? })
+            let upgraded = clearing(bank).read(|it| it.upgraded);
+            Ok(CoreTerms { account: own_account(bank)?, currency: Bank::currency(bank).await?, upgraded })
         })
         .await
     }
@@ -232,20 +241,21 @@ impl Core {
     }
 
     /// Accepts or declines offers, and says how each then stands.
-    pub fn answer(&self, verdicts: Vec<Verdict>) -> Result<Vec<State>> {
-        let this = clearing(standing(self.of).ok_or_else(restored)??);
-        this.update(|it| it.take_answers(this, &verdicts))
+    pub async fn answer(this: Ref<Self>, verdicts: Vec<Verdict>) -> Result<Vec<State>> {
+        let bank = standing(this.read(|it| it.of)).ok_or_else(restored)??;
+        receiving::answer(clearing(bank), &verdicts).await
     }
 
-    /// As the bank's.
-    pub async fn look_up(this: Ref<Self>, id: String) -> Result<Vec<CorePayment>> {
-        admit(this.read(|it| it.of), async |bank| Bank::look_up(bank, id).await).await
+    /// As the bank's, or only the one with that key.
+    pub async fn look_up(this: Ref<Self>, id: String, key: Option<String>) -> Result<Vec<CorePayment>> {
+        let of = this.read(|it| it.of);
+        admit(of, async |bank| looking_up::look_up_one_or_all(bank, &id, key.as_deref()).await).await
     }
 
-    /// The parts that the settlement account has sent to return a payment, and perhaps others'.
-    pub async fn returns(this: Ref<Self>, id: String) -> Result<CoreReturns> {
-        admit(this.read(|it| it.of), async |bank| super::returns_of(bank, own_account(bank)?, &id).await)
-            .await
+    /// The parts that the settlement account has sent to return a payment. With no `payer`, perhaps others' too.
+    pub async fn returns(this: Ref<Self>, id: String, payer: Option<Side>) -> Result<CoreReturns> {
+        let of = this.read(|it| it.of);
+        admit(of, async |bank| looking_up::returns_of(bank, own_account(bank)?, &id, payer).await).await
     }
 
     /// The settlement account's.

@@ -14,7 +14,7 @@ use crate::{
     refusal,
 };
 
-pub(super) const NO_CORE: &str = "no_core";
+const NO_CORE: &str = "no_core";
 const MAX_CODE_BYTES: usize = 35;
 const MAX_REASON_BYTES: usize = 256;
 
@@ -39,6 +39,19 @@ pub(super) struct Offer<'a> {
     pub deadline: Time,
     #[serde(with = "serde_bytes")]
     pub details: &'a [u8],
+    /// The account that a return is for. These follow the letter, where a bank that does not know of them stops reading.
+    #[serde(skip)]
+    pub payee: Option<u64>,
+}
+
+/// A bank's own verdict on an offer that none of its core's accounts is to get.
+pub(super) fn no_core() -> Why {
+    why(NO_CORE, "that bank takes no payments with details")
+}
+
+/// A bank's own verdict on an offer whose key is another bank's.
+pub(super) fn key_taken() -> Why {
+    why("key_taken", "another bank has offered a payment on the very same terms")
 }
 
 pub(super) fn check_why((code, reason): &Why) -> Result<()> {
@@ -54,7 +67,25 @@ pub(super) fn why(code: &str, reason: &str) -> Why {
     (code.to_owned(), Some(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].to_owned()))
 }
 
-impl Letter<'_> {
+impl<'a> Letter<'a> {
+    fn pack(&self) -> Bytes {
+        match self {
+            Self::Offers(all) if all.iter().any(|it| it.payee.is_some()) => {
+                pack(&(self, Vec::from_iter(all.iter().map(|it| it.payee))))
+            }
+            _ => pack(self),
+        }
+    }
+
+    fn read(packed: &'a [u8]) -> Option<Self> {
+        let (mut letter, rest) = postcard::take_from_bytes(packed).ok()?;
+        if let Self::Offers(all) = &mut letter {
+            let payees: Vec<Option<u64>> = postcard::from_bytes(rest).unwrap_or_default();
+            all.iter_mut().zip(payees).for_each(|(offer, payee)| offer.payee = payee);
+        }
+        letter.is_sound().then(|| letter.without_repeats())
+    }
+
     /// Each payment of these two kinds is then named once.
     fn without_repeats(mut self) -> Self {
         fn dedup<T>(all: &mut Vec<(String, Terms, T)>) {
@@ -112,7 +143,7 @@ impl Clearing {
     }
 
     pub(super) fn send(&self, bank: &str, letter: &Letter) -> Result<Promise<Bytes>> {
-        Ok(self.switch()?.with_expiry(PATIENCE).relay(bank, pack(letter)))
+        Ok(self.switch()?.with_expiry(PATIENCE).relay(bank, letter.pack()))
     }
 }
 
@@ -127,16 +158,14 @@ pub(in crate::bank) fn receive(
     (from, to): (&str, &Option<String>),
     packed: &[u8],
 ) -> Result<Bytes> {
-    let letter = postcard::from_bytes(packed).ok().filter(Letter::is_sound);
-    let (letter, this) = (letter.ok_or("this bank cannot read the letter")?, clearing(bank));
-    let letter = letter.without_repeats();
+    let (letter, this) = (Letter::read(packed).ok_or("this bank cannot read the letter")?, clearing(bank));
     this.update(|it| {
         it.name.clone_from(to);
         match &letter {
             Letter::Offers(offers) => it.take_offers(this, from, offers),
             Letter::Verdicts(account, verdicts) => it.take_verdicts(this, from, *account, verdicts),
             Letter::Refunds(refunds) => it.take_refunds(from, refunds),
-            Letter::Fetch(wanted) => return Ok(pack(&it.lend(wanted))),
+            Letter::Fetch(wanted) => return Ok(pack(&it.lend(wanted)?)),
         }
         Ok(Bytes::new())
     })

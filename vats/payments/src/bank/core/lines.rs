@@ -3,7 +3,8 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Clearing, Direction, Ends, Entry, LONGEST, Name, State, Terms, details::parse_reference, paying,
+    Clearing, Direction, Ends, Entry, LONGEST, Name, State, Terms, details::parse_reference, feed::Booking,
+    paying,
 };
 use crate::{bank::Bank, digest};
 
@@ -11,6 +12,7 @@ use crate::{bank::Bank, digest};
 #[derive(Clone, Copy)]
 pub(in crate::bank) struct Booked<'a> {
     pub id: &'a str,
+    pub at: Option<Time>,
     pub account: u64,
     pub amount: i64,
     /// The ledger and the account on the other side, if there is just one.
@@ -78,8 +80,11 @@ impl Clearing {
         self.entries.prefetch(entries.iter().map(|it| &it.0));
         let latest = now() + LONGEST;
         let mut parcel = self.begin_parcel(entries.iter().map(|it| it.1.terms.deadline.min(latest)));
-        let mut ends = Ends::default();
+        let (mut ends, mut rows, mut bookings) = (Ends::default(), Vec::new(), Vec::new());
         for (line, (name, mut paid)) in lines.iter().zip(entries) {
+            let mut booking =
+                Booking { at: line.at.unwrap_or_else(now), earlier_legs: 0, is_withheld: false };
+            let mut plain = None;
             match self.entries.get(&name).filter(|_| line.has_details()) {
                 Some(mut open) if !open.state.is_end() => {
                     if line.amount < 0 && !open.is_for(&paid.bank, &paid.terms) {
@@ -90,30 +95,41 @@ impl Clearing {
                     if paid.details.is_none() || paid.terms.deadline != open.terms.deadline {
                         parcel.add(&name, &[]);
                     }
+                    self.keep_commit(&name, &mut paid, &mut ends);
                 }
                 // The hub's answer came first.
-                Some(Entry { state: State::Committed, .. }) if line.amount < 0 => continue,
-                None if line.has_details() => _ = parcel.add(&name, &[]),
-                // Only a bank that breaks the rules can pay under a key that has ended, and its money is shown all the same.
-                _ => {
-                    if Some(line.account) == self.account {
-                        let last = if line.amount < 0 { &mut self.plain.1 } else { &mut self.plain.0 };
-                        ends.rows.push((
-                            name,
-                            paid,
-                            Some((line.digest(last), line.reference.map(str::to_owned))),
-                        ));
-                    }
-                    continue;
+                Some(known @ Entry { state: State::Committed, .. }) if line.amount < 0 => paid = known,
+                None if line.has_details() => {
+                    parcel.add(&name, &[]);
+                    self.keep_commit(&name, &mut paid, &mut ends);
                 }
+                // Only a bank that breaks the rules can pay under a key that has ended, and its money is shown all the same.
+                _ if Some(line.account) == self.account => {
+                    let last = if line.amount < 0 { &mut self.plain.1 } else { &mut self.plain.0 };
+                    plain = Some((line.digest(last), line.reference.map(str::to_owned)));
+                    booking.earlier_legs = last.1;
+                }
+                _ => {}
             }
-            // Any settlement can have such a reference, and a bank that has lost nothing has had every true one's details.
-            paid.is_given_up = paid.details.is_none() && !self.may_have_lost(paid.terms.deadline);
-            ends.add(&name, &mut paid, State::Committed, None);
-            self.entries.insert(&name, &paid);
+            if Some(line.account) == self.account {
+                booking.is_withheld = plain.is_none() && paid.awaits_details();
+                if booking.is_withheld {
+                    self.withheld.insert(&name, &booking.at);
+                }
+                rows.push((name, paid, plain));
+                bookings.push(booking);
+            }
         }
+        self.append(&rows, &bookings);
         let lacking = self.keep_parcel(parcel);
         self.watch(this, now(), lacking.into());
         self.publish(ends);
+    }
+
+    fn keep_commit(&mut self, name: &Name, paid: &mut Entry, ends: &mut Ends) {
+        // Any settlement can have such a reference, and a bank that has lost nothing has had every true one's details.
+        paid.is_given_up = paid.details.is_none() && !self.may_have_lost(paid.terms.deadline);
+        ends.add(name, paid, State::Committed, None);
+        self.entries.insert(name, paid);
     }
 }

@@ -6,35 +6,40 @@
 //! A payment is committed only by its line, or by the word that its very own transfer has paid it. It is released only once its ID is refunded, or its own ledger has
 //! passed its deadline with neither a line nor a hold. So no lost letter, restore or change of hub can give it two ends.
 
+mod barring;
 mod details;
 mod entries;
 mod feed;
 mod gifts;
+mod identity;
 mod letters;
 mod lines;
+mod looking_up;
 mod parcels;
 mod paying;
 mod receiving;
 mod settling;
 mod sweep;
 
-use details::Hash;
 pub(super) use details::check_reference;
 pub use details::{Details, Party};
 pub use feed::{CorePage, CorePayment, CoreRow, Direction, Event, State};
 pub(crate) use gifts::Gift;
 pub(super) use gifts::give;
 pub use gifts::{Core, CoreCalls, CoreTerms, Payer, PayerCalls};
+pub use identity::Terms;
+use identity::{Name, direction};
 pub(super) use letters::receive;
 pub(super) use lines::Booked;
+pub(super) use looking_up::{look_up, without_details};
 use parcels::Spot;
 pub(super) use paying::{cancel, check_is_plain, check_return, is_offered, pay, pay_return, show};
 pub use receiving::Verdict;
 use vatkeep_sdk::{Answers, prelude::*};
 
-use super::{Bank, Note, Payment, THE_LEDGER, orders::SETTLING};
+use super::{Bank, Note, Payment, orders::SETTLING};
 use crate::{
-    Bell, MAX_ID_BYTES, PATIENCE, Page, answer, answer_if_served, check_text,
+    Bell,
     companion::{self, catch_up},
     messages::End,
     parts::{Parts, pack, unpack},
@@ -43,36 +48,15 @@ use crate::{
 /// How far ahead a deadline may be.
 const LONGEST: Duration = Duration::from_secs(3600);
 
-/// A payment's ID, and then zero and the paying account if this bank pays it, or else a hash of its terms.
-type Name = (String, u64, u64);
-
 /// A code, and a reason for people.
 type Why = (String, Option<String>);
 
-/// What both banks know of a payment, and its lines show.
-#[record(compact)]
-#[derive(Clone, Copy, PartialEq, Default)]
-pub struct Terms {
-    /// The paying one.
-    account: u64,
-    amount: i64,
-    hash: Hash,
-    deadline: Time,
-}
-
-impl Terms {
-    fn name(&self, id: &str, direction: Direction) -> Name {
-        if direction == Direction::Out {
-            return (id.to_owned(), 0, self.account);
-        }
-        let numbers = [self.account, self.amount.cast_unsigned(), self.hash.0, self.hash.1, self.deadline.0];
-        let (high, low) = details::hash_of(numbers.map(u64::to_le_bytes).as_flattened());
-        (id.to_owned(), high | 1, low)
-    }
-}
-
-fn direction(name: &Name) -> Direction {
-    if name.1 == 0 { Direction::Out } else { Direction::In }
+/// For what is packed with a later addition after it, which older code neither writes nor reads.
+fn unpack_extended<'a, T: serde::Deserialize<'a>, U: serde::Deserialize<'a> + Default>(
+    bytes: &'a [u8],
+) -> (T, U) {
+    let (first, rest) = postcard::take_from_bytes(bytes).expect("this vat packed it");
+    (first, if rest.is_empty() { U::default() } else { unpack(rest) })
 }
 
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
@@ -85,7 +69,7 @@ struct Entry {
     details: Option<Spot>,
     /// The other bank lacks its details too, or it never had any.
     is_given_up: bool,
-    /// The rest is for one that this bank pays. The payee's settlement account, once it is known.
+    /// The rest is for one that this bank pays. The account that a return is for, or else the payee's settlement account, once it is known.
     payee: u64,
     /// How many transfers may have paid it.
     sendings: u32,
@@ -95,6 +79,12 @@ struct Entry {
     seat: Option<(u64, u8)>,
     /// It has a row in `waiting`.
     is_awaited: bool,
+}
+
+impl Entry {
+    fn awaits_details(&self) -> bool {
+        self.state == State::Committed && self.details.is_none() && !self.is_given_up
+    }
 }
 
 /// A bank's payments with details. Only its own vat has this.
@@ -120,6 +110,9 @@ pub struct Clearing {
     waiting: Map<Name, (Promise<Payment>, Resolver<Payment>)>,
     /// Those whose details both banks have lost.
     lost: Map<Name, ()>,
+    /// The time of the line of each commit whose whole row waits for its details.
+    #[map(name = "withheld")]
+    withheld: Map<Name, Time>,
     serial: u64,
     last_row: u64,
     pruned_rows: u64,
@@ -139,6 +132,20 @@ pub struct Clearing {
     /// What the hub called this bank, with the latest letter.
     #[serde(default, rename = "name")]
     name: Option<String>,
+    /// The last serial from before this history.
+    #[serde(default, rename = "inherited")]
+    inherited: u64,
+    /// The latest history in which the bank is known to have had every line.
+    #[serde(default, rename = "whole_in")]
+    whole_in: u64,
+    /// The last parcel that pruning has passed, while it goes through them.
+    #[serde(default, rename = "passed")]
+    passed: Option<(Time, u64)>,
+    #[serde(default, rename = "reopening")]
+    reopening: barring::Reopening,
+    /// See [`CoreTerms::upgraded`].
+    #[serde(default, rename = "upgraded")]
+    upgraded: Option<Time>,
     identity: u64,
     news: Bell,
     /// The latest round of sweeping, and by when the next begins unless that one has failed.
@@ -162,7 +169,12 @@ impl Clearing {
 
     /// Offers them again.
     pub async fn remind(this: Ref<Self>, bank: String, names: Vec<Name>) {
-        paying::remind(this, &bank, &names).await
+        paying::remind(this, bank, names)
+    }
+
+    /// A call of its own, which saves no copy of the details.
+    pub async fn hear_reply(this: Ref<Self>, names: Vec<Name>, sent: Promise<Bytes>) {
+        paying::hear_reply(this, &names, sent).await
     }
 
     /// Ends offers whose deadlines have passed.
@@ -175,8 +187,36 @@ impl Clearing {
         parcels::fetch(this, &bank, &names).await
     }
 
-    pub async fn inquire(this: Ref<Self>, sent: settling::Sent, end: End) -> Result<()> {
-        settling::inquire(this, &sent, end).await
+    pub async fn inquire(
+        this: Ref<Self>,
+        sent: settling::Sent,
+        end: End,
+        is_first: Option<bool>,
+    ) -> Result<()> {
+        settling::inquire(this, &sent, end, is_first == Some(true)).await
+    }
+
+    /// Has the ledger bar what has been released, from the parcel after that one on.
+    pub async fn reopen(this: Ref<Self>, since: Time, after: (Time, u64)) -> Result<()> {
+        match barring::reopen(this, since, after).await? {
+            Some(after) => tail!(Self::reopen(this, since, after)),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds those of `names` that are known to `shown`, with their details.
+    pub async fn list(
+        this: Ref<Self>,
+        mut names: Vec<Name>,
+        mut shown: Vec<CorePayment>,
+    ) -> Vec<CorePayment> {
+        let (count, more) = this.read(|it| it.show_some(&names));
+        names.drain(..count);
+        shown.extend(more);
+        if names.is_empty() {
+            return shown;
+        }
+        tail!(Self::list(this, names, shown))
     }
 
     pub async fn await_page(
@@ -229,9 +269,13 @@ impl Clearing {
     }
 
     fn publish(&mut self, Ends { mut rows, answers }: Ends) {
-        rows.retain(|(name, ..)| direction(name) == Direction::In || Some(name.2) == self.account);
-        self.append(&rows);
+        rows.retain(|(name, ..)| self.is_the_cores(name));
+        self.append(&rows, &[]);
         self.answer_callers(answers);
+    }
+
+    fn is_the_cores(&self, name: &Name) -> bool {
+        direction(name) == Direction::In || Some(name.2) == self.account
     }
 }
 
@@ -243,19 +287,24 @@ struct Ends {
 }
 
 impl Ends {
-    /// Gives a payment its one end.
+    /// Gives a payment its one end. A commit's row comes with its line.
     fn add(&mut self, name: &Name, entry: &mut Entry, state: State, why: Option<Why>) {
         (entry.state, entry.why) = (state, why);
         self.answer(name, entry, |entry| Ok(entry.payment(name)));
-        self.rows.push((name.clone(), entry.clone(), None));
+        self.rows.extend((state == State::Released).then(|| (name.clone(), entry.clone(), None)));
     }
 }
 
 impl Clearing {
     /// Unless the bank has one.
     pub(super) fn add_to(bank: Ref<Bank>) {
-        if bank.read(|it| it.clearing.is_some()) {
-            return;
+        if let Some(this) = bank.read(|it| it.clearing) {
+            return this.update(|it| {
+                it.upgraded.get_or_insert_with(now);
+                if it.serial > 0 || it.account.is_some() {
+                    this.wake_at_group_end();
+                }
+            });
         }
         let this = Ref::new(Clearing {
             bank,
@@ -269,6 +318,7 @@ impl Clearing {
             batches: Map::new(),
             waiting: Map::new(),
             lost: Map::new(),
+            withheld: Map::new(),
             serial: 0,
             last_row: 0,
             pruned_rows: 0,
@@ -279,6 +329,11 @@ impl Clearing {
             restored: None,
             replaced: None,
             name: None,
+            inherited: 0,
+            whole_in: 0,
+            passed: None,
+            reopening: Default::default(),
+            upgraded: Some(Time(0)),
             identity: random(),
             news: Bell::default(),
             round: 0,
@@ -288,7 +343,7 @@ impl Clearing {
     }
 
     pub(super) fn dismiss(&mut self, key: &str) -> Result<()> {
-        feed::parse_key(key).map(|(name, _)| self.unlist(&name))
+        identity::parse_key(key).map(|(name, _)| self.unlist(&name))
     }
 }
 
@@ -317,8 +372,7 @@ fn clearing(bank: Ref<Bank>) -> Ref<Clearing> {
 
 pub(super) async fn adopt(bank: Ref<Bank>, account: u64) -> Result<()> {
     catch_up(bank).await?;
-    let passing = bank.read(|it| it.place.party).call::<Time>("pass_deadlines", (account,));
-    answer_if_served(THE_LEDGER, PATIENCE, passing).await?.ok_or("upgrade the ledger first")?;
+    barring::check_ledger(bank, account).await?;
     if bank.read(Bank::settlement_account).is_none_or(|it| it == account) {
         companion::note(bank, &Note::Core(account)).await?;
     }
@@ -326,64 +380,4 @@ pub(super) async fn adopt(bank: Ref<Bank>, account: u64) -> Result<()> {
         Some(other) if other != account => bail!("the core's settlement account is {other}, for good"),
         _ => Ok(()),
     }
-}
-
-/// Returns a time up to which no deadline can be met any more, and the IDs that are still on hold. The bank has every line by then.
-async fn pass_deadlines(bank: Ref<Bank>, account: u64) -> Result<(Time, Vec<String>)> {
-    #[record]
-    struct Hold {
-        id: String,
-    }
-    let (ledger, history) = (bank.read(|it| it.place.party), incarnation());
-    catch_up(bank).await?;
-    let passed = answer(THE_LEDGER, PATIENCE, ledger.call("pass_deadlines", (account,))).await?;
-    let (mut held, mut after) = (Vec::new(), None);
-    loop {
-        let listing = ledger.call::<Page<Hold, String>>("holds", (after, 1000));
-        let page = answer(THE_LEDGER, PATIENCE, listing).await?;
-        held.extend(page.rows.into_iter().map(|it| it.id));
-        after = page.next;
-        if after.is_none() {
-            break;
-        }
-    }
-    catch_up(bank).await?;
-    ensure!(history == incarnation(), "the bank was restored meanwhile");
-    held.sort();
-    Ok((passed, held))
-}
-
-/// Every payment in or out under an ID.
-pub(super) async fn look_up(bank: Ref<Bank>, id: &str) -> Result<Vec<CorePayment>> {
-    check_text("an ID", id, MAX_ID_BYTES)?;
-    catch_up(bank).await?;
-    Ok(clearing(bank).read(|it| it.list(it.entries.named(id).take(crate::SLICE_ROWS))))
-}
-
-async fn returns_of(bank: Ref<Bank>, account: u64, id: &str) -> Result<feed::CoreReturns> {
-    check_text("an ID", id, MAX_ID_BYTES)?;
-    catch_up(bank).await?;
-    let stem = super::returns::stem(id);
-    Ok(clearing(bank).update(|it| {
-        it.enter_history();
-        let named = it.entries.beginning_with(&stem);
-        let parts = it.list(named.filter(|((_, high, own), _)| (*high, *own) == (0, account)));
-        feed::CoreReturns { parts, restored: it.restored }
-    }))
-}
-
-pub(super) async fn without_details(
-    bank: Ref<Bank>,
-    after: Option<&str>,
-    limit: Option<usize>,
-) -> Result<Page<CorePayment, String>> {
-    catch_up(bank).await?;
-    let after = after.map(feed::parse_key).transpose()?.map(|it| it.0);
-    Ok(clearing(bank).read(|it| {
-        let lost = it.lost.iter_after(after.as_ref()).filter_map(|(name, ())| {
-            let payment = it.entries.get(&name)?.show(&name, None);
-            Some((payment.key.clone(), payment))
-        });
-        Page::of(lost, limit)
-    }))
 }

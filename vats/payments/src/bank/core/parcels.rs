@@ -1,25 +1,24 @@
 //! Where details are kept. Those that come in one crank share a *parcel*, which also lists its payments for pruning.
 
-use std::collections::BTreeMap;
-
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Clearing, Details, Direction, Entry, Name, Terms,
+    Clearing, ClearingCalls, Details, Direction, Entry, Name, Terms,
     details::hash_of,
     direction,
+    feed::Booking,
     letters::{self, Letter},
     pack, unpack,
 };
-use crate::{SLICE_ROWS, bank::Bank, is_lasting};
+use crate::{SLICE_ROWS, bank::Bank, for_now, has_code, is_lasting};
 
 const LOST: Alarm = Alarm::new(
     "details_lost",
     "Both banks have lost a payment's details in restores. See `without_details`, ask the payer's core, and call `dismiss`.",
 );
 
-/// Pruning goes past no more payments whose parcels have an open one.
-const MOST_PASSED: usize = 2000;
+/// The code with which a bank asks to be sent a shorter list.
+const TOO_MANY: &str = "too_many";
 
 /// A parcel's key, and where in it the details begin and end.
 pub(super) type Spot = (Time, u64, u32, u32);
@@ -29,6 +28,8 @@ pub(super) struct Parcel {
     key: (Time, u64),
     details: Vec<u8>,
     names: Vec<Name>,
+    /// Those that were known, and no longer wait for their details.
+    completed: Vec<Name>,
 }
 
 impl Parcel {
@@ -41,31 +42,38 @@ impl Parcel {
     }
 }
 
-/// The parcels that a crank has read.
-#[derive(Default)]
-pub(super) struct Opened {
-    parcels: BTreeMap<(Time, u64), Bytes>,
-    pub bytes: usize,
-}
-
-impl Opened {
-    /// `None` if they have been pruned.
-    pub fn details(&mut self, clearing: &Clearing, (time, serial, start, end): Spot) -> Option<&[u8]> {
-        let parcel = self.parcels.entry((time, serial)).or_insert_with_key(|key| {
-            clearing.parcels.get(key).inspect(|it| self.bytes += it.len()).unwrap_or_default()
-        });
-        parcel.get(start as usize..end as usize)
-    }
-}
-
 impl Clearing {
+    /// `None` if they have been pruned.
+    pub(super) fn with_details<T>(&self, spot: Option<Spot>, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let (time, serial, start, end) = spot?;
+        self.parcels.shared(&(time, serial))?.get(start as usize..end as usize).map(read)
+    }
+
+    /// Each with the payments that it lists.
+    pub(super) fn parcels_after(
+        &self,
+        after: Option<(Time, u64)>,
+    ) -> impl Iterator<Item = ((Time, u64), Vec<Name>)> {
+        self.parcels.iter_after(after.as_ref()).map(|(key, row)| {
+            let (row, length) = row.split_last_chunk().expect("it ends in a length");
+            (key, unpack(&row[row.len() - u32::from_le_bytes(*length) as usize..]))
+        })
+    }
+
     pub(super) fn begin_parcel(&mut self, deadlines: impl Iterator<Item = Time>) -> Parcel {
         let key = (deadlines.fold(now(), Time::max), self.next_serial());
-        Parcel { key, details: Vec::new(), names: Vec::new() }
+        Parcel { key, details: Vec::new(), names: Vec::new(), completed: Vec::new() }
     }
 
-    /// Returns its names.
-    pub(super) fn keep_parcel(&mut self, Parcel { key, details: mut row, names }: Parcel) -> Vec<Name> {
+    /// Comes once its payments are stored. Returns their names.
+    pub(super) fn keep_parcel(&mut self, parcel: Parcel) -> Vec<Name> {
+        let Parcel { key, details: mut row, names, completed } = parcel;
+        let withheld = completed.into_iter().filter_map(|name| {
+            let booking = Booking { at: self.withheld.remove(&name)?, earlier_legs: 0, is_withheld: false };
+            Some(((name.clone(), self.entries.get(&name)?, None), booking))
+        });
+        let (rows, bookings): (Vec<_>, Vec<_>) = withheld.unzip();
+        self.append(&rows, &bookings);
         if !names.is_empty() {
             let list = pack(&names);
             row.extend_from_slice(&list);
@@ -86,6 +94,7 @@ impl Clearing {
         let is_news = entry.details.is_none() && entry.terms.hash == hash_of(details);
         if is_news {
             entry.details = parcel.add(name, details);
+            parcel.completed.push(name.clone());
             self.unlist(name);
         }
         is_news
@@ -98,30 +107,36 @@ impl Clearing {
     }
 
     /// For the other bank. Only one that has the payment's line knows its terms.
-    pub(super) fn lend(&self, wanted: &[(String, Terms, Direction)]) -> Vec<Option<Bytes>> {
-        let mut opened = Opened::default();
-        Vec::from_iter(wanted.iter().map(|(id, terms, side)| {
+    pub(super) fn lend(&self, wanted: &[(String, Terms, Direction)]) -> Result<Vec<Option<Bytes>>> {
+        let lent = Vec::from_iter(wanted.iter().sliced().map(|(id, terms, side)| {
             let entry = self.entries.get(&terms.name(id, *side)).filter(|it| it.terms.hash == terms.hash)?;
-            opened.details(self, entry.details?).map(Bytes::from)
-        }))
+            self.with_details(entry.details, |it| Bytes::from(it))
+        }));
+        if lent.len() < wanted.len() {
+            Err(for_now(TOO_MANY, "ask for fewer details at once"))
+        } else {
+            Ok(lent)
+        }
     }
 
-    /// Deletes some parcels whose payments have all ended, with those. Returns whether there were none.
+    /// Deletes some parcels whose payments have all ended, with those. Returns whether it has come to the end.
     fn prune_parcels(&mut self, before: Time) -> bool {
-        let (mut old, mut count) = (Vec::new(), 0);
-        for (key, row) in self.parcels.iter().take_while(|(key, _)| key.0 < before) {
-            let (row, length) = row.split_last_chunk().expect("it ends in a length");
-            let names: Vec<Name> = unpack(&row[row.len() - u32::from_le_bytes(*length) as usize..]);
-            // A later payment may have taken the name of one that left its ID unused.
+        let (after, mut old, mut count) = (self.passed.take(), Vec::new(), 0);
+        let mut last = None;
+        for (key, names) in self.parcels_after(after).sliced().take_while(|(key, _)| key.0 < before) {
+            // A later payment may have taken the name of one that left its ID unused. It then has a later parcel, unless it is made up.
+            let is_own = |it: &Entry| it.terms.deadline <= key.0 || it.is_given_up && it.details.is_none();
             let entries = names.iter().zip(self.entries.get_many(&names));
-            let own = entries
-                .filter_map(|(name, it)| Some((name.clone(), it.filter(|it| it.terms.deadline <= key.0)?)));
-            let own = Vec::from_iter(own);
-            if own.iter().all(|(_, entry)| entry.state.is_end()) {
+            let own =
+                Vec::from_iter(entries.filter_map(|(name, it)| Some((name.clone(), it.filter(is_own)?))));
+            if own
+                .iter()
+                .all(|(name, it)| it.state.is_end() && !(it.awaits_details() && self.withheld.contains(name)))
+            {
                 old.push((key, own));
             }
-            count += names.len();
-            if count >= if old.is_empty() { MOST_PASSED } else { SLICE_ROWS } {
+            (last, count) = (Some(key), count + names.len());
+            if count >= page_of(SLICE_ROWS) {
                 break;
             }
         }
@@ -133,7 +148,8 @@ impl Clearing {
                 self.unlist(name);
             }
         }
-        old.is_empty()
+        self.passed = last;
+        last.is_none()
     }
 }
 
@@ -158,6 +174,10 @@ pub(super) async fn fetch(this: Ref<Clearing>, bank: &str, names: &[Name]) -> Re
     })?;
     let lent: Vec<Option<Bytes>> = match letters::reply(asking).await {
         Ok(packed) => postcard::from_bytes(&packed).unwrap_or_default(),
+        Err(error) if has_code(&error, &[TOO_MANY]) && names.len() > 1 => {
+            names.chunks(names.len().div_ceil(2)).for_each(|half| _ = this.fetch(bank, half.to_vec()));
+            return Ok(());
+        }
         Err(error) if is_lasting(&error) => Vec::new(),
         Err(error) => return Err(error),
     };
@@ -169,6 +189,7 @@ pub(super) async fn fetch(this: Ref<Clearing>, bank: &str, names: &[Name]) -> Re
             let details = lent.get(place).and_then(Option::as_deref).filter(|it| Details::are_sound(it));
             if !details.is_some_and(|details| it.supply(&mut parcel, name, &mut entry, details)) {
                 entry.is_given_up = true;
+                parcel.completed.push(name.clone());
                 it.lost.insert(name, &());
                 LOST.raise(subject(name));
             }

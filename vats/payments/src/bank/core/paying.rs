@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use vatkeep_sdk::{Answers, Eventual, Replies, prelude::*};
 
 use super::{
-    Clearing, Details, Direction, Ends, Entry, LONGEST, Name, State, Terms, Why, clearing,
-    details::hash_of,
+    Clearing, ClearingCalls, Details, Direction, Ends, Entry, LONGEST, Name, State, Terms, Why, clearing,
+    details::{hash_of, parse_reference},
     letters::{self, Letter, Offer, Post, why},
-    parcels::Opened,
     sweep::{FIRST_PAUSE, Watched},
 };
 use crate::{
@@ -16,6 +15,7 @@ use crate::{
     bank::{
         Bank, IdState, NO_HUB, Order, OrderKey, Payee, Payment, Return,
         orders::{check_terms, other_terms},
+        returns,
         sendings::id_state,
         trips::{Client, Trip},
     },
@@ -84,6 +84,18 @@ impl Entry {
     /// A repeat's deadline changes nothing.
     pub(super) fn is_for(&self, bank: &str, terms: &Terms) -> bool {
         (&self.bank[..], self.terms.amount, self.terms.hash) == (bank, terms.amount, terms.hash)
+    }
+
+    fn offer<'a>(&self, (id, ..): &'a Name, details: &'a [u8]) -> Offer<'a> {
+        let Terms { account, amount, deadline, .. } = self.terms;
+        Offer {
+            id,
+            account,
+            amount,
+            deadline,
+            details,
+            payee: id.starts_with(returns::PREFIX).then_some(self.payee),
+        }
     }
 
     fn refuse_other(&self, name: &Name) -> Error {
@@ -172,7 +184,7 @@ impl Clearing {
                     }
                     return false;
                 }
-                let (&Terms { account, amount, deadline, .. }, spot) = (terms, parcel.add(name, details));
+                let spot = parcel.add(name, details);
                 let entry = Entry {
                     bank: bank.clone(),
                     terms: *terms,
@@ -182,7 +194,7 @@ impl Clearing {
                     ..Entry::default()
                 };
                 self.entries.insert(name, &entry);
-                post.add(bank, Offer { id: &name.0, account, amount, deadline, details });
+                post.add(bank, entry.offer(name, details));
                 true
             }));
         let names = self.keep_parcel(parcel);
@@ -248,17 +260,6 @@ impl Clearing {
         Some(wait.0)
     }
 
-    /// The payments with details that a return may be of.
-    fn received<'a>(
-        &'a self,
-        Return { payment, payer, .. }: &'a Return,
-    ) -> impl Iterator<Item = (Name, Entry)> + 'a {
-        self.entries.named(payment).filter(move |(name, Entry { bank, terms, state, .. })| {
-            let is_payer = payer.as_ref().is_none_or(|it| (&it.ledger, it.account) == (bank, terms.account));
-            super::direction(name) == Direction::In && *state == State::Committed && is_payer
-        })
-    }
-
     pub(super) fn open_entry(&self, name: &Name) -> Option<Entry> {
         self.entries.get(name).filter(|it| !it.state.is_end())
     }
@@ -291,8 +292,7 @@ impl Bank {
 
     /// Of any account, in or out.
     pub(in crate::bank) fn ids_with_details(&self, root: &str, most: usize) -> Vec<String> {
-        self.clearing()
-            .read(|it| it.entries.beginning_with(root).take(most).map(|(name, _)| name.0).collect())
+        self.clearing().read(|it| it.entries.beginning_with(root).take(most).map(|name| name.0).collect())
     }
 
     pub(in crate::bank) fn payment_with_details(&self, (account, id): &OrderKey) -> Option<Payment> {
@@ -356,23 +356,37 @@ fn of_return(terms: &Return, details: Details) -> Details {
     Details { return_of: Some(terms.payment.clone()), ..details }
 }
 
+/// The payment that a return is of, if it had details. Its line says which it is, however many have paid under its ID.
+fn first_payment(bank: Ref<Bank>, terms: &Return) -> Option<Name> {
+    let line = bank.read(|it| it.credits(terms)).into_iter().next()?;
+    let (hash, deadline) = parse_reference(line.reference.as_deref()?)?;
+    let paid = Terms { account: line.payer?.account, amount: line.amount, hash, deadline };
+    let name = paid.name(&terms.payment, Direction::In);
+    let was_offered = |it: &Clearing| {
+        it.account == Some(terms.account) && (it.entries.get(&name).is_some() || deadline <= it.forgotten)
+    };
+    clearing(bank).read(was_offered).then_some(name)
+}
+
 /// Whether a return is to have details. It is if its first payment had any.
 pub(in crate::bank) fn is_offered(bank: Ref<Bank>, terms: &Return) -> bool {
-    terms.details.is_some()
-        || clearing(bank).read(|it| it.account == Some(terms.account) && it.received(terms).next().is_some())
+    terms.details.is_some() || first_payment(bank, terms).is_some()
 }
 
 /// Pays a part of a return. By default it has the first payment's details, with the two parties swapped.
 pub(in crate::bank) async fn pay_return(bank: Ref<Bank>, terms: &Return, part: &Payment) -> Result<Payment> {
+    let first = terms.details.is_none().then(|| first_payment(bank, terms)).flatten();
     take(bank, |it| {
-        let first = || {
-            let mut paid = it.list(it.received(terms).take(1));
-            paid.pop()?.details.map(|it| Details { payer: it.payee, payee: it.payer, ..it })
-        };
-        let details = terms.details.clone().or_else(first);
-        if details.is_none() && it.received(terms).next().is_some_and(|(_, first)| !first.is_given_up) {
+        let first = first.as_ref().and_then(|name| it.entries.get(name)).unwrap_or_default();
+        if first.awaits_details() {
             return Err(for_now("unavailable", "the bank is fetching that payment's details"));
         }
+        let swapped = it.with_details(first.details, Details::unpack).map(|it| Details {
+            payer: it.payee,
+            payee: it.payer,
+            ..it
+        });
+        let details = terms.details.clone().or(swapped);
         let details = details.ok_or("the bank lacks that payment's details; give the return's `details`")?;
         let details = of_return(terms, details);
         let draft = Draft::new(&part.key(), &part.payee.ledger, part.amount, terms.deadline, &details)?;
@@ -411,21 +425,27 @@ pub(super) fn why_of(error: &Error) -> Why {
     why(&error.data::<Refusal>().map_or("declined".to_owned(), |it| it.code), error.message())
 }
 
-pub(super) async fn remind(this: Ref<Clearing>, bank: &str, names: &[Name]) {
-    let sent =
-        this.read(|it| {
-            let mut opened = Opened::default();
-            let open = Vec::from_iter(names.iter().filter_map(|name| {
-                let entry = it.open_entry(name)?;
-                Some((&name.0, entry.terms, opened.details(it, entry.details?)?.to_vec()))
-            }));
-            let offers = open.iter().map(|&(id, Terms { account, amount, deadline, .. }, ref details)| {
-                Offer { id, account, amount, deadline, details }
-            });
-            it.send(bank, &Letter::Offers(offers.collect())).ok()
-        });
-    if let Some(sent) = sent
-        && let Err(error) = letters::reply(sent).await
+/// It leaves to another call those that one crank cannot read.
+pub(super) fn remind(this: Ref<Clearing>, bank: String, mut names: Vec<Name>) {
+    let (count, sent) = this.read(|it| {
+        let read = Vec::from_iter(names.iter().sliced().map(|name| {
+            let entry = it.open_entry(name)?;
+            Some((name, it.with_details(entry.details, <[u8]>::to_vec)?, entry))
+        }));
+        let offers = read.iter().flatten().map(|(name, details, entry)| entry.offer(name, details));
+        (read.len(), it.send(&bank, &Letter::Offers(offers.collect())).ok())
+    });
+    if count < names.len() {
+        _ = this.remind(&bank, names.split_off(count));
+    }
+    if let Some(sent) = sent {
+        _ = this.hear_reply(names, sent);
+    }
+}
+
+/// An offer that the hub or the other bank will never take is refunded.
+pub(super) async fn hear_reply(this: Ref<Clearing>, names: &[Name], sent: Promise<Bytes>) {
+    if let Err(error) = letters::reply(sent).await
         && is_lasting(&error)
     {
         let why = &why_of(&error);

@@ -3,14 +3,16 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Clearing, Direction, Ends, Entry, LONGEST, Name, State, Terms, Why,
+    Clearing, Direction, Ends, Entry, LONGEST, Name, State, Terms, Why, barring,
     details::hash_of,
     direction,
-    feed::parse_key,
-    letters::{Letter, NO_CORE, Offer, Post, check_why, why},
-    pass_deadlines,
+    identity::parse_key,
+    letters::{Letter, Offer, Post, check_why, key_taken, no_core, why},
 };
-use crate::messages::{EXPIRED, REFUNDED_BEFORE, TIME_IS_UP};
+use crate::{
+    companion::catch_up,
+    messages::{EXPIRED, REFUNDED_BEFORE, TIME_IS_UP},
+};
 
 const MOST_VERDICTS: usize = 1000;
 /// How far the payer's clock may be ahead.
@@ -32,11 +34,7 @@ pub struct Verdict {
 impl Verdict {
     fn read(&self) -> Result<(Name, Time, Option<Why>)> {
         let (name, deadline) = parse_key(&self.key)?;
-        ensure!(
-            direction(&name) == Direction::In && !is_too_far(deadline),
-            "`{}` is no offer's key",
-            self.key
-        );
+        ensure!(direction(&name) == Direction::In, "`{}` is no offer's key", self.key);
         ensure!(self.code.is_some() || self.reason.is_none(), "a `reason` needs a `code`");
         let why = self.code.clone().map(|code| (code, self.reason.clone()));
         why.as_ref().map(check_why).transpose()?;
@@ -55,15 +53,18 @@ pub(super) fn expired() -> Why {
 impl Clearing {
     pub(super) fn take_offers(&mut self, this: Ref<Self>, from: &str, offers: &[Offer]) {
         vatkeep_sdk::declare_items(offers.len());
-        let named = Vec::from_iter(offers.iter().map(|&Offer { id, account, amount, deadline, details }| {
-            let terms = Terms { account, amount, hash: hash_of(details), deadline };
-            (terms.name(id, Direction::In), terms, details)
-        }));
+        let named =
+            Vec::from_iter(offers.iter().map(|&Offer { id, account, amount, deadline, details, payee }| {
+                let terms = Terms { account, amount, hash: hash_of(details), deadline };
+                (terms.name(id, Direction::In), terms, details, payee)
+            }));
+        self.enter_history();
         self.entries.prefetch(named.iter().map(|it| &it.0));
         let mut parcel = self.begin_parcel(offers.iter().map(|it| it.deadline).filter(|it| !is_too_far(*it)));
         let (mut rows, mut verdicts, mut first) = (Vec::new(), Vec::new(), Time::NEVER);
-        for (name, terms, details) in named {
+        for (name, terms, details, payee) in named {
             let why = match self.entries.get(&name) {
+                Some(entry) if !entry.bank.is_empty() && entry.bank != from => Some(key_taken()),
                 Some(mut entry) => {
                     if entry.details.is_none() {
                         (entry.bank, entry.terms) = (from.to_owned(), terms);
@@ -75,9 +76,7 @@ impl Clearing {
                     }
                     entry.why
                 }
-                None if self.account.is_none() => {
-                    Some(why(NO_CORE, "that bank takes no payments with details"))
-                }
+                None if self.account.is_none() || payee.is_some() && payee != self.account => Some(no_core()),
                 None if terms.deadline <= now().max(self.forgotten) => Some(expired()),
                 None if is_too_far(terms.deadline) => Some(why("declined", "its deadline is too far ahead")),
                 None => {
@@ -93,7 +92,7 @@ impl Clearing {
         }
         let names = self.keep_parcel(parcel);
         if !rows.is_empty() {
-            self.append(&rows);
+            self.append(&rows, &[]);
             self.watch(this, first, names.into());
         }
         if !verdicts.is_empty() {
@@ -102,11 +101,17 @@ impl Clearing {
     }
 
     /// The first verdict on an offer stands. One on an offer that a restore has lost has the bank watch for its end again.
-    pub(super) fn take_answers(&mut self, this: Ref<Self>, verdicts: &[Verdict]) -> Result<Vec<State>> {
+    fn take_answers(&mut self, this: Ref<Self>, verdicts: &[Verdict]) -> Result<Vec<State>> {
         ensure!(verdicts.len() <= MOST_VERDICTS, "answer at most {MOST_VERDICTS} offers in one call");
         vatkeep_sdk::declare_items(verdicts.len());
         let verdicts = verdicts.iter().map(Verdict::read).collect::<Result<Vec<_>>>()?;
         self.entries.prefetch(verdicts.iter().map(|it| &it.0));
+        // One that is known may seem too far, if the clock has gone back.
+        if let Some((name, deadline, _)) =
+            verdicts.iter().find(|it| is_too_far(it.1) && self.entries.get(&it.0).is_none())
+        {
+            bail!("`{}` is no offer's key", super::identity::key(name, *deadline));
+        }
         let (mut parcel, mut post) = (self.begin_parcel(verdicts.iter().map(|it| it.1)), Post::new());
         let states = Vec::from_iter(verdicts.into_iter().map(|(name, deadline, why)| {
             let mut entry = match self.entries.get(&name) {
@@ -131,6 +136,13 @@ impl Clearing {
         Ok(states)
     }
 
+    /// Whether a history that was lost may have ended it, and the bank has yet to read that.
+    fn may_have_ended(&mut self, verdict: &Verdict) -> bool {
+        let Ok((name, deadline)) = parse_key(&verdict.key) else { return false };
+        self.may_have_lost(deadline)
+            && self.open_entry(&name).is_some_and(|it| it.details.is_none_or(|spot| spot.1 <= self.inherited))
+    }
+
     pub(super) fn take_refunds(&mut self, from: &str, refunds: &[(String, Terms, Why)]) {
         let names = Vec::from_iter(refunds.iter().map(|(id, terms, _)| terms.name(id, Direction::In)));
         self.revise(&names, |place, name, entry, ends| {
@@ -153,13 +165,38 @@ impl Ends {
     }
 }
 
-pub(super) async fn expire(this: Ref<Clearing>, names: &[Name]) -> Result<()> {
-    let (bank, account) = this.read(|it| (it.bank, it.account));
-    let (passed, held) = pass_deadlines(bank, account.ok_or("the bank has no core")?).await?;
+/// The verdicts are taken at once, since a ledger may pay while it still recovers. Only the answer may wait.
+pub(super) async fn answer(this: Ref<Clearing>, verdicts: &[Verdict]) -> Result<Vec<State>> {
+    let (states, is_sure) = this.update(|it| {
+        let states = it.take_answers(this, verdicts)?;
+        let has_lost = it.may_have_lost(Time(0)) && it.whole_in != incarnation();
+        Ok::<_, Error>((states, !has_lost || !verdicts.iter().any(|verdict| it.may_have_ended(verdict))))
+    })?;
+    if is_sure {
+        return Ok(states);
+    }
+    let history = incarnation();
+    catch_up(this.read(|it| it.bank)).await?;
     this.update(|it| {
-        it.revise(names, |_, name, entry, ends| {
-            let is_over = entry.terms.deadline <= passed && held.binary_search(&name.0).is_err();
-            is_over && ends.release(name, entry, entry.why.clone().or(Some(expired())))
+        it.whole_in = history;
+        it.take_answers(this, verdicts)
+    })
+}
+
+pub(super) async fn expire(this: Ref<Clearing>, names: &[Name]) -> Result<()> {
+    let (bank, account, open) = this.read(|it| {
+        let entries = names.iter().zip(it.entries.get_many(names));
+        let open = entries.filter_map(|(name, it)| {
+            Some((name.clone(), it.filter(|it| !it.state.is_end())?.terms.deadline))
+        });
+        (it.bank, it.account, Vec::from_iter(open))
+    });
+    let payments = Vec::from_iter(open.iter().map(|(name, deadline)| (name.0.clone(), *deadline)));
+    let are_over = barring::bar(bank, account.ok_or("the bank has no core")?, &payments).await?;
+    let over = Vec::from_iter(open.into_iter().zip(are_over).filter(|it| it.1).map(|((name, _), _)| name));
+    this.update(|it| {
+        it.revise(&over, |_, name, entry, ends| {
+            ends.release(name, entry, entry.why.clone().or(Some(expired())))
         })
     });
     Ok(())

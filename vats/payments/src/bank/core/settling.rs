@@ -3,22 +3,22 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Clearing, ClearingCalls, Direction, Ends, Entry, Name, State, Terms, Why,
+    Clearing, ClearingCalls, Direction, Ends, Entry, Name, State, Terms, Why, barring,
     details::reference,
-    letters::{Letter, NO_CORE, Post, why},
-    pass_deadlines,
+    letters::{Letter, Post, key_taken, no_core, why},
     paying::{paid_otherwise, why_of},
     receiving::expired,
     sweep::FIRST_PAUSE,
+    unpack_extended,
 };
 use crate::{
-    PATIENCE, answer,
+    PATIENCE, answer_if_served,
     bank::{IdState, THE_HUB, clerk::take_ends, orders::SETTLING, returns, sendings::id_state},
     has_code,
     hub::SwitchCalls,
     is_lasting,
     messages::{ALONE, End, Mode, Outcome, REFUNDED_BEFORE, Side, Status, Transfer, VOIDED},
-    parts::{Parts, pack, unpack},
+    parts::{Parts, pack},
     refusal,
 };
 
@@ -28,7 +28,7 @@ pub(super) struct Flight {
     hub: Option<String>,
     /// In case that call has failed.
     until: Moment,
-    /// Those that have no answer yet, by their places.
+    /// Those that have no answer yet, by their places, and then a bit for each place that is its payment's first transfer.
     open: Bytes,
 }
 
@@ -51,19 +51,37 @@ impl Clearing {
         verdicts: &[(String, Terms, Option<Why>)],
     ) {
         let names = Vec::from_iter(verdicts.iter().map(|(id, terms, _)| terms.name(id, Direction::Out)));
+        let is_news = |place: usize, entry: &Entry| {
+            entry.bank == from && entry.terms == verdicts[place].1 && entry.state == State::Offered
+        };
+        let (key_taken, no_core) = (Some(key_taken()), Some(no_core()));
         self.dispatch(this, &names, |place, entry| {
-            let (id, terms, why) = &verdicts[place];
-            let is_news = entry.bank == from && entry.terms == *terms && entry.state == State::Offered;
-            match why {
-                _ if !is_news => false,
-                // A bank with no core takes a return as a plain credit.
-                Some((code, _)) if code == NO_CORE && id.starts_with(returns::PREFIX) => entry.decide(None),
-                _ => {
-                    entry.payee = payee;
-                    entry.decide(why.clone())
-                }
+            let (id, _, why) = &verdicts[place];
+            if !is_news(place, entry) || *why == key_taken {
+                false
+            } else if !id.starts_with(returns::PREFIX) {
+                entry.payee = payee;
+                entry.decide(why.clone())
+            } else {
+                // A return goes to the account that paid. Unless that is a core's, it is a plain credit.
+                let has_no_core = payee == 0 && *why == no_core;
+                entry.decide(why.clone().filter(|_| entry.payee == payee && !has_no_core))
             }
         });
+        if verdicts.iter().any(|it| it.2 == key_taken) {
+            let mut again = Vec::new();
+            self.revise(&names, |place, name, entry, _| {
+                let is_turned_back = is_news(place, entry) && verdicts[place].2 == key_taken;
+                if is_turned_back {
+                    entry.terms.deadline.0 = entry.terms.deadline.0.saturating_sub(1);
+                    again.push(name.clone());
+                }
+                is_turned_back
+            });
+            if !again.is_empty() {
+                _ = this.remind(from, again);
+            }
+        }
     }
 
     pub(super) fn is_in_flight(&self, entry: &Entry) -> bool {
@@ -80,12 +98,14 @@ impl Clearing {
     ) {
         let Ok(switch) = self.switch() else { return };
         let (flight, mut sent, mut transfers) = (self.next_serial(), Vec::new(), Vec::new());
+        let mut firsts = 0_u128;
         self.revise(names, |place, name, entry, _| {
             let is_sent = !entry.state.is_end() && is_due(place, entry);
             if is_sent {
                 entry.decide(Some(expired()));
                 let may_pay = entry.state == State::Accepted && now() <= entry.terms.deadline;
-                sent.push((sent.len() as u8, (name.clone(), entry.terms, may_pay, entry.flight == 0)));
+                firsts |= u128::from(entry.flight == 0) << sent.len();
+                sent.push((sent.len() as u8, (name.clone(), entry.terms, may_pay)));
                 (entry.flight, entry.sendings) = (flight, entry.sendings + u32::from(may_pay));
                 transfers.push(entry.transfer(name, may_pay));
             }
@@ -93,7 +113,7 @@ impl Clearing {
         });
         if !sent.is_empty() {
             let (hub, until) = (self.bank.read(|it| it.hub.clone()), Moment::now() + SETTLING);
-            self.flights.insert(&flight, &Flight { hub, until, open: pack(&sent) });
+            self.flights.insert(&flight, &Flight { hub, until, open: pack(&(sent, firsts)) });
             _ = this.hear(flight, Parts::of(switch.with_expiry(PATIENCE).transfer_list(pack(&transfers))));
         }
     }
@@ -106,16 +126,16 @@ impl Clearing {
         mut parts: Parts,
     ) -> Option<(Parts, Moment)> {
         let mut flight = self.flights.get(&number)?;
-        let all: Vec<(u8, Sent)> = unpack(&flight.open);
-        let mut open = Vec::from_iter(all.iter().map(|(place, sent)| (*place, sent)));
+        let (all, firsts): (Vec<(u8, Sent)>, u128) = unpack_extended(&flight.open);
+        let mut open = Vec::from_iter(all.iter().map(|it| (it.0, it)));
         let (mut paid, mut refunds) = (Vec::new(), Vec::new());
-        for (sent, end) in take_ends(&mut parts, &mut open) {
+        for ((place, sent), end) in take_ends(&mut parts, &mut open) {
             match end {
                 End::Paid => paid.push(sent),
                 End::Ended(Status { outcome: Outcome::Refunded, code, reason }) => {
                     refunds.push((sent.0.clone(), why_refunded(code, reason)))
                 }
-                end => _ = this.inquire(sent, end),
+                end => _ = this.inquire(sent, end, Some(firsts >> place & 1 == 1)),
             }
         }
         self.revise(&Vec::from_iter(paid.iter().map(|it| it.0.clone())), |place, name, entry, ends| {
@@ -124,7 +144,7 @@ impl Clearing {
         });
         self.refund(&refunds);
         let goes_on = !open.is_empty() && Moment::now() < flight.until;
-        flight.open = pack(&open);
+        flight.open = pack(&(Vec::from_iter(open.iter().map(|it| it.1)), firsts));
         self.flights.set_many([(number, goes_on.then_some(&flight))]);
         goes_on.then_some((parts, flight.until))
     }
@@ -163,8 +183,8 @@ impl Clearing {
     }
 }
 
-/// A transfer's payment, whether it may pay that, and whether it is the first for it.
-pub(super) type Sent = (Name, Terms, bool, bool);
+/// A transfer's payment, and whether it may pay that.
+pub(super) type Sent = (Name, Terms, bool);
 
 fn refunded_before() -> Why {
     why(REFUNDED_BEFORE, "its ID has been refunded")
@@ -178,18 +198,22 @@ fn why_refunded(code: Option<String>, reason: Option<String>) -> Why {
 /// For a transfer that its list has neither paid nor refunded.
 pub(super) async fn inquire(
     this: Ref<Clearing>,
-    sent @ (name, terms, may_pay, is_first): &Sent,
+    sent @ (name, terms, may_pay): &Sent,
     end: End,
+    is_first: bool,
 ) -> Result<()> {
     let mut answer = match end {
         End::Ended(status) => Ok(status),
         End::Failed(error) => Err(error),
-        End::Later(status) => answer(THE_HUB, SETTLING, status).await,
+        // An earlier hub takes no such list.
+        End::Later(status) => {
+            answer_if_served(THE_HUB, SETTLING, status).await.and_then(|it| it.ok_or_else(End::alone))
+        }
         End::Paid | End::Alone => Err(End::alone()),
     };
     if answer.as_ref().is_err_and(|error| has_code(error, &[ALONE])) {
-        if (*is_first || this.update(|it| it.may_have_lost(terms.deadline)))
-            && end_if_refunded(this, sent).await?
+        if (is_first || this.update(|it| it.may_have_lost(terms.deadline)))
+            && end_if_refunded(this, name, is_first).await?
         {
             return Ok(());
         }
@@ -211,11 +235,11 @@ pub(super) async fn inquire(
 }
 
 /// For a transfer that did nothing. A refund of its ID may be that of an earlier payment, which was pruned or lost.
-async fn end_if_refunded(this: Ref<Clearing>, (name, _, _, is_first): &Sent) -> Result<bool> {
+async fn end_if_refunded(this: Ref<Clearing>, name: &Name, is_first: bool) -> Result<bool> {
     let state = id_state(this.read(|it| it.bank), &(name.2, name.0.clone())).await;
     if state == Ok(IdState::Refunded) {
         this.update(|it| it.refund(&[(name.clone(), refunded_before())]));
-    } else if state.is_err() && *is_first {
+    } else if state.is_err() && is_first {
         // Its next transfer is as good as a first.
         this.update(|it| {
             it.revise(std::slice::from_ref(name), |_, _, entry, _| std::mem::take(&mut entry.flight) > 0)
@@ -229,7 +253,7 @@ async fn end_if_refunded(this: Ref<Clearing>, (name, _, _, is_first): &Sent) -> 
 /// For one whose ID the hub has called paid, perhaps on other terms, or has turned down for good.
 async fn ask_ledger(
     this: Ref<Clearing>,
-    &(ref name, terms, may_pay, _): &Sent,
+    &(ref name, terms, may_pay): &Sent,
     error: Option<Why>,
 ) -> Result<()> {
     let (bank, key) = (this.read(|it| it.bank), &(name.2, name.0.clone()));
@@ -249,8 +273,8 @@ async fn ask_ledger(
     // An earlier transfer may be on its way, from this history or from one that was lost.
     let mut is_sure = sendings == 0 && !vatkeep_sdk::kernel_may_have_lost_state();
     if !is_sure && terms.deadline < now() {
-        is_sure = match pass_deadlines(bank, terms.account).await {
-            Ok((passed, _)) => terms.deadline <= passed,
+        is_sure = match barring::bar(bank, terms.account, &[(name.0.clone(), terms.deadline)]).await {
+            Ok(are_over) => are_over == [true],
             Err(_) => crate::bank::funds_if_any(bank, terms.account).await?.is_none(),
         };
     }

@@ -2,12 +2,17 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Clearing, ClearingCalls, Direction, Name, State, direction, letters::Post, paying::overdue};
+use super::{
+    Clearing, ClearingCalls, Direction, Name, State, barring::MOST_BARRED, direction, letters::Post,
+    paying::overdue,
+};
 use crate::{PATIENCE, companion::Companion, parts::MOST_LISTED};
 
 /// How long a payment has before it is first tried again. Each pause is twice the last, up to a point.
 pub(super) const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 2;
+/// No list waits longer. So one that seems to was filed by a clock that has since gone back, and is due.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 /// With no round for so long, the last has failed.
 const LEASE: Duration = Duration::from_secs(10);
@@ -34,7 +39,7 @@ impl Clearing {
             return;
         }
         let serial = self.next_serial();
-        self.due.insert(&(at, serial), &watched);
+        self.due.insert(&(at.min(now() + LONGEST_PAUSE), serial), &watched);
         if self.sweeps_by <= Moment::now() {
             self.sweeps_by = Moment::now() + LEASE;
             this.wake_at_group_end();
@@ -43,17 +48,10 @@ impl Clearing {
 
     /// Returns whether more is due.
     fn sweep_some(&mut self, this: Ref<Self>) -> bool {
-        let (mut lists, mut count) = (Vec::new(), 0);
-        for list in self.due.iter().take_while(|(key, _)| key.0 < now()) {
-            count += list.1.names.len();
-            lists.push(list);
-            if count >= MOST_IN_A_ROUND {
-                break;
-            }
-        }
         let (mut unanswered, mut lacking) = (Post::new(), Post::new());
         let (mut unsettled, mut late) = (Vec::new(), Vec::new());
-        for (key, Watched { names, tries, letters }) in lists {
+        let (newest, mut count, mut has_more) = (self.serial, 0, false);
+        while !has_more && let Some((key, Watched { names, tries, letters })) = self.next_due(newest) {
             let is_fresh =
                 !letters.is_empty() && letters.iter().all(|it| !matches!(it.settled(), Some(Err(_))));
             self.due.remove(&key);
@@ -63,9 +61,7 @@ impl Clearing {
                 let is_waiting =
                     direction(name) == Direction::In && !entry.state.is_end() && now() <= deadline;
                 match (entry.state, direction(name)) {
-                    (State::Committed, _) if entry.details.is_none() && !entry.is_given_up => {
-                        lacking.add(&entry.bank, name.clone())
-                    }
+                    _ if entry.awaits_details() => lacking.add(&entry.bank, name.clone()),
                     (state, _) if state.is_end() => return false,
                     _ if is_waiting => {}
                     (_, Direction::In) => late.push(name.clone()),
@@ -88,6 +84,8 @@ impl Clearing {
                 next = next.min(now() + FIRST_PAUSE * (2 << tries.min(MOST_DOUBLINGS)));
             }
             self.watch(this, next, Watched { tries: tries + u32::from(has_tried), ..left.into() });
+            count += names.len();
+            has_more = count >= page_of(MOST_IN_A_ROUND) || is_spent();
         }
         unanswered.0.into_iter().for_each(|(bank, names)| _ = this.remind(bank, names));
         lacking.0.into_iter().for_each(|(bank, names)| _ = this.fetch(bank, names));
@@ -97,16 +95,21 @@ impl Clearing {
         }
         unsettled.retain(|name| self.entries.get(name).is_some_and(|it| !self.is_in_flight(&it)));
         unsettled.chunks(MOST_LISTED).for_each(|names| self.dispatch(this, names, |_, _| true));
-        if !late.is_empty() {
-            _ = this.expire(late);
-        }
-        count >= MOST_IN_A_ROUND
+        late.chunks(MOST_BARRED).for_each(|names| _ = this.expire(names.to_vec()));
+        has_more
+    }
+
+    /// Of those that were filed up to that serial.
+    fn next_due(&self, newest: u64) -> Option<((Time, u64), Watched)> {
+        let misfiled = || self.due.iter_after(Some(&(now() + LONGEST_PAUSE, u64::MAX))).next();
+        self.due.iter().next().filter(|(key, _)| key.0 < now() && key.1 <= newest).or_else(misfiled)
     }
 }
 
 pub(super) async fn round(this: Ref<Clearing>) {
     let (round, has_more) = this.update(|it| {
         (it.round, it.sweeps_by) = (it.round + 1, Moment::now() + LEASE);
+        it.reopen_if_shut(this);
         // After a restore, its hub may be another.
         (it.round, it.bank.read(|bank| bank.place().is_informed()) && it.sweep_some(this))
     });

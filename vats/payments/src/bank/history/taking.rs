@@ -56,6 +56,7 @@ impl Seen<'_> {
         let Self { id, account, amount, reference, legs, escrow, payer, payee, .. } = *self;
         Some(Booked {
             id: id?,
+            at: self.at.map(Time),
             account,
             amount,
             other: if amount < 0 { payee } else { payer },

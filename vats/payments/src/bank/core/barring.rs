@@ -1,0 +1,126 @@
+//! Making sure that a payment whose deadline has passed here can never be paid, whatever any clock says later.
+//!
+//! The ledger *bars* just that payment. An earlier ledger can only refuse every deadline up to its clock's time, and a later one
+//! goes on refusing those until the bank has barred what it released on that word, and has it *reopen* them.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{Clearing, ClearingCalls, Direction, State, clearing, direction};
+use crate::{
+    PATIENCE, Page, answer, answer_if_served,
+    bank::{Bank, THE_LEDGER, funds},
+    companion::catch_up,
+};
+
+/// The ledger's limit.
+pub(super) const MOST_BARRED: usize = 1000;
+const RETRY: Duration = Duration::from_secs(5);
+
+#[record]
+#[derive(Default)]
+pub(super) struct Reopening {
+    /// The ledger takes deadlines after this.
+    since: Option<Time>,
+    /// No other try begins until then.
+    rests_until: Option<Moment>,
+}
+
+/// Says of each whether the ledger has no hold for it. `None` from an earlier ledger.
+async fn ask_to_bar(bank: Ref<Bank>, payments: &[(String, Time)]) -> Result<Option<Vec<bool>>> {
+    let barring = bank.read(|it| it.place.party).call::<Vec<bool>>("bar_payments", (payments,));
+    let are_held = answer_if_served(THE_LEDGER, PATIENCE, barring).await?;
+    Ok(are_held.map(|all| all.into_iter().map(|it| !it).collect()))
+}
+
+/// `None` from a ledger that knows no deadlines.
+async fn pass_deadlines(bank: Ref<Bank>, account: u64) -> Result<Option<Time>> {
+    let passing = bank.read(|it| it.place.party).call::<Time>("pass_deadlines", (account,));
+    answer_if_served(THE_LEDGER, PATIENCE, passing).await
+}
+
+pub(super) async fn check_ledger(bank: Ref<Bank>, account: u64) -> Result<()> {
+    funds(bank, account).await?;
+    if ask_to_bar(bank, &[]).await?.is_none() {
+        pass_deadlines(bank, account).await?.ok_or("upgrade the ledger first")?;
+    }
+    Ok(())
+}
+
+/// Takes IDs and deadlines. Says of each whether it can no longer be paid, unless the bank has its line by now.
+pub(super) async fn bar(bank: Ref<Bank>, account: u64, payments: &[(String, Time)]) -> Result<Vec<bool>> {
+    let history = incarnation();
+    catch_up(bank).await?;
+    let (are_over, is_barred) = match ask_to_bar(bank, payments).await? {
+        Some(are_over) => (are_over, true),
+        None => (ask_earlier_ledger(bank, account, payments).await?, false),
+    };
+    catch_up(bank).await?;
+    ensure!(history == incarnation(), "the bank was restored meanwhile");
+    if !is_barred {
+        clearing(bank).update(|it| it.reopening.since = None);
+    }
+    Ok(are_over)
+}
+
+async fn ask_earlier_ledger(bank: Ref<Bank>, account: u64, payments: &[(String, Time)]) -> Result<Vec<bool>> {
+    #[record]
+    struct Hold {
+        id: String,
+    }
+    let passed = pass_deadlines(bank, account).await?.ok_or("upgrade the ledger first")?;
+    let (ledger, mut held, mut after) = (bank.read(|it| it.place.party), Vec::new(), None);
+    loop {
+        let page =
+            answer(THE_LEDGER, PATIENCE, ledger.call::<Page<Hold, String>>("holds", (after, 1000))).await?;
+        held.extend(page.rows.into_iter().map(|it| it.id));
+        after = page.next;
+        if after.is_none() {
+            break;
+        }
+    }
+    held.sort();
+    Ok(payments.iter().map(|(id, deadline)| *deadline <= passed && held.binary_search(id).is_err()).collect())
+}
+
+impl Clearing {
+    pub(super) fn reopen_if_shut(&mut self, this: Ref<Self>) {
+        let Reopening { since, rests_until } = &mut self.reopening;
+        if since.is_none_or(|it| now() < it) && *rests_until <= Some(Moment::now()) {
+            *rests_until = Some(Moment::now() + RETRY);
+            _ = this.reopen(now(), (now(), 0));
+        }
+    }
+}
+
+/// One slice. Returns where to go on.
+pub(super) async fn reopen(
+    this: Ref<Clearing>,
+    since: Time,
+    after: (Time, u64),
+) -> Result<Option<(Time, u64)>> {
+    let (bank, last, released) = this.update(|it| {
+        it.reopening.rests_until = Some(Moment::now() + RETRY);
+        let (mut last, mut released) = (None, Vec::new());
+        for (key, names) in it.parcels_after(Some(after)).sliced() {
+            let entries = it.entries.get_many(&names);
+            released.extend(names.into_iter().zip(entries).filter_map(|(name, entry)| {
+                let entry = entry.filter(|it| it.state == State::Released && it.terms.deadline > since)?;
+                (direction(&name) == Direction::In).then_some((name.0, entry.terms.deadline))
+            }));
+            last = Some(key);
+            if released.len() >= MOST_BARRED {
+                break;
+            }
+        }
+        (it.bank, last, released)
+    });
+    for some in released.chunks(MOST_BARRED) {
+        ask_to_bar(bank, some).await?.ok_or("the ledger bars nothing yet")?;
+    }
+    if last.is_none() {
+        answer(THE_LEDGER, PATIENCE, bank.read(|it| it.place.party).call::<()>("reopen_deadlines", (since,)))
+            .await?;
+        this.update(|it| it.reopening = Reopening { since: Some(since), rests_until: None });
+    }
+    Ok(last)
+}

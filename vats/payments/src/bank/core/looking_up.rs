@@ -1,0 +1,140 @@
+//! Questions about payments with details. Each waits until the bank has every line, and none takes what is gone for what never was.
+
+use vatkeep_sdk::prelude::*;
+
+use super::{
+    Clearing, ClearingCalls, CorePayment, Details, Entry, Name, State, Terms, clearing,
+    details::parse_reference, feed::CoreReturns, identity::parse_key,
+};
+use crate::{
+    MAX_ID_BYTES, Page, SLICE_ROWS,
+    bank::{
+        Bank, IdState, Return,
+        returns::{MOST_PARTS, root_for, stem},
+        sendings::id_state,
+        state::Record,
+    },
+    check_text,
+    companion::catch_up,
+    messages::Side,
+    refusal,
+};
+
+impl Clearing {
+    /// Also returns how many of the names it has dealt with.
+    pub(super) fn show_some(&self, names: &[Name]) -> (usize, Vec<CorePayment>) {
+        let shown = Vec::from_iter(names.iter().sliced().map(|name| {
+            let entry = self.entries.get(name)?;
+            let details = self.with_details(entry.details, Details::unpack);
+            Some(entry.show(name, details))
+        }));
+        (shown.len(), shown.into_iter().flatten().collect())
+    }
+
+    /// It may lack payments that had their deadlines, or their ends, up to then.
+    fn lacks_through(&mut self) -> Option<Time> {
+        self.enter_history();
+        self.restored.max(self.replaced).max(Some(self.forgotten).filter(|it| it.0 > 0))
+    }
+}
+
+/// Every payment in or out under an ID.
+pub(in crate::bank) async fn look_up(bank: Ref<Bank>, id: &str) -> Result<Vec<CorePayment>> {
+    look_up_one_or_all(bank, id, None).await
+}
+
+pub(super) async fn look_up_one_or_all(
+    bank: Ref<Bank>,
+    id: &str,
+    key: Option<&str>,
+) -> Result<Vec<CorePayment>> {
+    check_text("an ID", id, MAX_ID_BYTES)?;
+    let (this, only) = (clearing(bank), key.map(parse_key).transpose()?.map(|it| it.0));
+    ensure!(only.as_ref().is_none_or(|it| it.0 == id), "that key is another ID's");
+    catch_up(bank).await?;
+    let gone = own_if_gone(bank, id, only.as_ref()).await?;
+    let names = match only {
+        Some(name) => vec![name],
+        None => this
+            .read(|it| it.entries.beginning_with(id).take_while(|it| it.0 == id).take(SLICE_ROWS).collect()),
+    };
+    list(this, names, Vec::from_iter(gone)).await
+}
+
+async fn list(this: Ref<Clearing>, names: Vec<Name>, shown: Vec<CorePayment>) -> Result<Vec<CorePayment>> {
+    if names.is_empty() { Ok(shown) } else { crate::heard("the bank", Some(this.list(names, shown).await)) }
+}
+
+/// What stands for the settlement account's payment, if the bank has no record of it and its ledger does not call the ID unused.
+async fn own_if_gone(bank: Ref<Bank>, id: &str, only: Option<&Name>) -> Result<Option<CorePayment>> {
+    let this = clearing(bank);
+    let Some(account) = this.update(|it| it.account.filter(|_| it.lacks_through().is_some())) else {
+        return Ok(None);
+    };
+    let (name, key) = (&(id.to_owned(), 0, account), &(account, id.to_owned()));
+    let is_known = || match bank.read(|it| it.state_of(key)) {
+        Record::Details(_) | Record::Plain(_) => true,
+        Record::Line(paid) => paid.reference.is_none_or(|it| parse_reference(&it).is_none()),
+        Record::None | Record::Arriving | Record::Voided => false,
+    };
+    if only.is_some_and(|it| it != name) || is_known() {
+        return Ok(None);
+    }
+    let is_gone = id_state(bank, key).await? != IdState::Unused && !is_known();
+    let entry =
+        Entry { terms: Terms { account, ..Terms::default() }, state: State::TooOld, ..Entry::default() };
+    Ok(is_gone.then(|| entry.show(name, None)))
+}
+
+pub(super) async fn returns_of(
+    bank: Ref<Bank>,
+    account: u64,
+    id: &str,
+    payer: Option<Side>,
+) -> Result<CoreReturns> {
+    check_text("an ID", id, MAX_ID_BYTES)?;
+    let (this, history) = (clearing(bank), incarnation());
+    catch_up(bank).await?;
+    let names = match payer {
+        Some(_) => {
+            let terms = Return { payment: id.to_owned(), account, payer, ..Return::default() };
+            let root = bank.read(|it| root_for(id, it.credits(&terms).first()?));
+            Vec::from_iter(
+                root.iter()
+                    .flat_map(|root| (1..=MOST_PARTS).map(move |it| (format!("{root}{it}"), 0, account))),
+            )
+        }
+        None => {
+            let most = 2 * MOST_PARTS as usize;
+            let alike = this.read(|it| Vec::from_iter(it.entries.beginning_with(&stem(id)).take(most + 1)));
+            if alike.len() > most {
+                return Err(refusal(
+                    "too_large",
+                    "too many returns are of payments under that ID; give the payer",
+                ));
+            }
+            Vec::from_iter(alike.into_iter().filter(|it| (it.1, it.2) == (0, account)))
+        }
+    };
+    let parts = list(this, names, Vec::new()).await?;
+    if history != incarnation() {
+        return Err(crate::for_now("unavailable", "the bank was restored meanwhile"));
+    }
+    Ok(CoreReturns { parts, restored: this.update(Clearing::lacks_through) })
+}
+
+pub(in crate::bank) async fn without_details(
+    bank: Ref<Bank>,
+    after: Option<&str>,
+    limit: Option<usize>,
+) -> Result<Page<CorePayment, String>> {
+    catch_up(bank).await?;
+    let after = after.map(parse_key).transpose()?.map(|it| it.0);
+    Ok(clearing(bank).read(|it| {
+        let lost = it.lost.iter_after(after.as_ref()).filter_map(|(name, ())| {
+            let payment = it.entries.get(&name)?.show(&name, None);
+            Some((payment.key.clone(), payment))
+        });
+        Page::of(lost, limit)
+    }))
+}
