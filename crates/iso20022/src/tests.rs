@@ -1,7 +1,12 @@
 //! The messages alone. The worker is tested on real kernels, with the program's commands.
 
+use vatkeep_client::{
+    Code, Effect, Error,
+    cores::{Details, Holder},
+};
+
 use crate::{
-    Agents,
+    Agents, composed,
     message::Message,
     refusal::{Refusal, Result},
     schema::Schema,
@@ -12,7 +17,9 @@ use crate::{
 };
 
 const PAYMENT: &str = include_str!("../../../examples/iso20022/pacs.008.xml");
+const RETURN: &str = include_str!("../../../examples/iso20022/pacs.004.xml");
 const VERDICT: &str = include_str!("../../../examples/iso20022/pacs.002.xml");
+const INSTANCE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 const HEADER: &str = r#"<AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.02"><MsgDefIdr>pacs.008.001.08</MsgDefIdr></AppHdr>"#;
 
 /// Its ID, its amount, and the form in which it travels.
@@ -47,6 +54,10 @@ fn every_spelling_of_a_message_is_one_payment() {
         format!("{HEADER}{bare}"),
         format!("<e:Outer xmlns:e='urn:e'><e:Inner>{HEADER}{prefixed}</e:Inner></e:Outer>"),
         prefixed,
+        format!("<AppHdr xmlns='urn:swift:xsd:$ahV10'><MsgRef>1</MsgRef></AppHdr>{bare}"),
+        format!(
+            "<Tête xmlns='urn:a%20b' xmlns:i='{INSTANCE}'>A <é i:nil='true'/><B i:type='c'>{bare}</B></Tête>"
+        ),
         changed("<Document ", hint),
         changed("Baker &amp; Sons", "<![CDATA[Baker &]]> S<!-- ! -->&#x6f;ns"),
     ] {
@@ -83,6 +94,7 @@ fn a_bad_message_is_refused_with_its_cause() {
         (changed("UTF-8", "ISO-8859-1"), "FF01", "ISO-8859-1"),
         (changed("008.001.08", "008.001.02"), "FF01", "pacs.008.001.02` is not one of"),
         (changed("<Dbtr>", "<Dbtr xmlns='urn:x'>"), "FF01", "namespace"),
+        (changed("<Dbtr>", &format!("<Dbtr xmlns:i='{INSTANCE}' i:nil='true'>")), "FF01", "`xsi:nil`"),
         (changed("<TxId>", "<TxId>a</TxId><TxId>"), "FF01", "only one `TxId`"),
         (changed("rent-1", &"1".repeat(36)), "FF01", "`TxId` must be"),
         (changed("<IntrBkSttlmDt>2026-03-02", "<IntrBkSttlmDt>2026-02-30"), "FF01", "a date"),
@@ -196,6 +208,77 @@ fn only_a_plain_yes_accepts_an_offer() {
         [("", ""), ("<TxSts>PDNG</TxSts>", ""), ("<TxSts>ACCP</TxSts>", "<GrpSts>RJCT</GrpSts>")]
     {
         assert_eq!(code(status, group), None);
+    }
+}
+
+#[test]
+fn a_cores_reason_code_reaches_the_payer_as_it_was_given() {
+    let accents = "é".repeat(35);
+    let own = ["E777", "AC04", "frozen", "expired", "a b", &accents].map(|it| ("Prtry", it));
+    for ((place, code), text) in own
+        .into_iter()
+        .chain([("Cd", "AC04"), ("Cd", "x1")])
+        .flat_map(|it| ["", "<AddtlInf>Rsn/Cd AC04</AddtlInf>"].map(|text| (it, text)))
+    {
+        let reason = format!("<StsRsnInf><Rsn><{place}>{code}</{place}></Rsn>{text}</StsRsnInf>");
+        let sent =
+            VERDICT.replace("ACCP</TxSts>", &format!("RJCT</TxSts><StsRsnInf><Orgtr/></StsRsnInf>{reason}"));
+        let verdict =
+            status::verdict(&Message::within(&xml::parse(sent.as_bytes()).unwrap()).unwrap()).unwrap();
+        let (code, reason_given) = (verdict.code.as_deref(), verdict.reason.as_deref());
+        assert!(code.unwrap().len() <= 35);
+        let shown = status::Status { code, reason: reason_given, ..Default::default() };
+        let shown = shown.write(&Money::of("EUR").unwrap(), &Default::default());
+        assert!(shown.contains(&reason), "{reason} became {shown}");
+    }
+}
+
+#[test]
+fn an_account_is_an_iban_only_if_its_message_says_so_or_it_is_a_valid_one() {
+    let kinds = |details: &Details| {
+        let mut out = xml::Writer::default();
+        composed::write_holders(&mut out, "", details, |_| {});
+        Vec::from_iter(out.0.split("Acct><Id>").skip(1).map(|it| it.starts_with("<IBAN>")))
+    };
+    let text = changed("<IBAN>DE02120300000000202051</IBAN>", "<Othr><Id>DE02120300000000202051</Id></Othr>");
+    let top = xml::parse(text.as_bytes()).unwrap();
+    let mut details = Transfer::read(Message::within(&top).unwrap()).unwrap().details(None).unwrap();
+    assert_eq!(kinds(&details), [false, true]);
+    details.data = None;
+    for other in ["SB12345678", "FR1520041010050500013M02606", "FR14 2004 1010 0505 0001 3M02 606"] {
+        details.payee.account = other.into();
+        assert_eq!(kinds(&details), [true, false], "{other}");
+    }
+}
+
+#[test]
+fn a_return_has_the_first_payments_holders_turned_round_unless_it_names_others() {
+    let holder = |it: &str| Holder { account: it.into(), name: it.to_uppercase() };
+    let first = Details { payer: holder("a"), payee: holder("b"), ..Details::default() };
+    let party = |role: &str, it: &str| {
+        format!(
+            "<{role}><Pty><Nm>{}</Nm></Pty></{role}><{role}Acct><Id><Othr><Id>{it}</Id></Othr></Id></{role}Acct>",
+            it.to_uppercase()
+        )
+    };
+    for (more, first, expected) in [
+        (String::new(), Some(&first), ["b", "a"]),
+        (format!("<RtrChain>{}</RtrChain>", party("Dbtr", "c")), Some(&first), ["c", "a"]),
+        (format!("<OrgnlTxRef>{}{}</OrgnlTxRef>", party("Dbtr", "d"), party("Cdtr", "e")), None, ["e", "d"]),
+    ] {
+        let top = xml::parse(RETURN.replace("</TxInf>", &format!("{more}</TxInf>")).as_bytes()).unwrap();
+        let transfer = Transfer::read(Message::within(&top).unwrap()).unwrap();
+        let details = transfer.details(first).unwrap();
+        assert!(transfer.agrees_with(&details).unwrap());
+        assert_eq!([details.payer, details.payee], expected.map(holder));
+    }
+}
+
+#[test]
+fn a_call_that_may_have_run_is_never_refused() {
+    for code in [Code::UrlRevoked, Code::UnknownUrl, Code::Revoked, Code::Threw] {
+        let status = |effect| Refusal::from(Error::new(code, effect, "")).status;
+        assert!(status(Effect::InDoubt) == 503 && status(Effect::DidNotRun) < 500, "{code:?}");
     }
 }
 

@@ -70,6 +70,17 @@ mod tests {
     }
 
     #[test]
+    fn a_second_refusal_is_another_event_and_the_first_keeps_its_key() {
+        let refusal = |count: Option<u32>| {
+            event(
+                &json!({ "payment": { "account": 1, "id": "x", "outcome": "refused" }, "refused_before": count }),
+            )
+        };
+        assert_eq!(refusal(None), json!(["refusal", [1, "x", null, null, null]]));
+        assert!(refusal(None) != refusal(Some(1)) && refusal(Some(1)) != refusal(Some(2)));
+    }
+
+    #[test]
     fn a_notice_or_a_line_that_comes_back_in_other_words_is_the_same_event() {
         let notice = |outcome, code| {
             event(&json!({ "payment": { "account": 1, "id": "x", "outcome": outcome, "code": code } }))

@@ -337,3 +337,79 @@ async fn a_rejected_return_is_not_paid_after_a_restore_has_given_its_part_to_ano
     assert_eq!(north.post(PAYMENT).await, "200 ACSC");
     south.has(4500).await;
 }
+
+/// Each field that an inquiry can give, as it is in the example and as it is not.
+const CLAIMS: [[&str; 3]; 9] = [
+    ["<OrgnlGrpInf><OrgnlMsgId>#</OrgnlMsgId>", "message-1", "message-2"],
+    ["<OrgnlMsgNmId>#</OrgnlMsgNmId>", "pacs.008.001.08", "pacs.009.001.08"],
+    ["<OrgnlCreDtTm>#</OrgnlCreDtTm></OrgnlGrpInf>", "2026-03-02T08:30:00.000Z", "2026-03-03T08:30:00Z"],
+    ["<OrgnlInstrId>#</OrgnlInstrId>", "NOTPROVIDED", "order-1"],
+    ["<OrgnlEndToEndId>#</OrgnlEndToEndId><OrgnlTxId>rent-1</OrgnlTxId>", "NOTPROVIDED", "invoice-18"],
+    ["<InstdAgt><FinInstnId><BICFI>#</BICFI></FinInstnId></InstdAgt>", "SOUTFRPP", "WESTIE2D"],
+    [r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">#</IntrBkSttlmAmt>"#, "45.0", "45.01"],
+    ["<DbtrAgt><FinInstnId><BICFI>#</BICFI></FinInstnId></DbtrAgt>", "NORTDEFFXXX", "ELSEDEFF"],
+    ["<CdtrAcct><Id><IBAN>#</IBAN></Id></CdtrAcct></OrgnlTxRef>", "FR1420041010050500013M02606", "FR76300"],
+];
+
+#[tokio::test]
+async fn a_payment_is_named_only_by_what_is_true_of_it_and_each_entry_has_its_own_reference() {
+    let mut shop = Workshop::new();
+    let (_network, [north, south, _]) = banks(&mut shop).await;
+
+    // North's verdict is beside a payment that South accepts only once that verdict has counted.
+    let reversed =
+        PAYMENT.replace("NORTDEFF", "@").replace("SOUTFRPPXXX", "NORTDEFF").replace('@', "SOUTFRPP");
+    let souths = async {
+        assert_eq!(south.post(&reversed).await, "200 ACSC");
+        south.accept().await;
+    };
+    let norths = async {
+        let (key, payment) = (north.next("offered").await, PAYMENT.split_once("?>").unwrap().1);
+        let key = between(&key, "key=\"", "\"");
+        let both = format!(
+            r#"<Messages><Message>{payment}</Message><Message key="{key}">{VERDICT}</Message></Messages>"#
+        );
+        north.ask("/messages", Some(&both), SECRET).await.1
+    };
+    let answers = tokio::join!(souths, norths).1;
+    assert_eq!(Vec::from_iter(answers.split("<TxSts>").skip(1).map(|it| &it[..4])), ["ACSC", "ACSP"]);
+
+    for wrong in 0..=CLAIMS.len() {
+        let fields = CLAIMS
+            .iter()
+            .enumerate()
+            .map(|(place, it)| it[0].replace('#', it[1 + usize::from(place == wrong)]));
+        let inquiry = INQUIRY.replace(between(INQUIRY, "<TxInf>", "</TxInf>"), &String::from_iter(fields));
+        assert_eq!(
+            north.post(&inquiry).await,
+            if wrong < CLAIMS.len() { "200 PDNG NOOR" } else { "200 ACSC" },
+            "{wrong}"
+        );
+    }
+
+    // Two accounts pay under one ID, and each is paid back.
+    for account in [1, 2] {
+        let (holder, deadline) =
+            (json!({"account": "7", "name": "A"}), jiff::Timestamp::now().as_millisecond() + 60_000);
+        let details = json!({"payer": holder, "payee": holder});
+        let order = json!({"id": "rent", "account": account, "to": "@south", "amount": 500, "deadline": deadline, "details": details});
+        let offer = tokio::join!(north.at.call(format!("bank pay '{order}'")), south.accept()).1;
+        assert!(offer.contains("<TxId>"), "{offer}");
+        south.has(500).await;
+        let path = format!("/messages?key={}", between(&offer, "key=\"", "\""));
+        assert_eq!(gist(&south.ask(&path, Some(RETURN), SECRET).await), "200 ACSC");
+        south.has(0).await;
+    }
+    let mut lists = Vec::new();
+    for path in ["/statement?since=2026-01-01T00:00:00Z&before=2999-01-01T00:00:00Z", "/entries"] {
+        let (_, text) = south.ask(path, None, SECRET).await;
+        lists.push(Vec::from_iter(
+            text.split("<Ntry>").skip(1).map(|it| between(it, "", "<NtryDtls>").to_owned()),
+        ));
+    }
+    assert_eq!(lists[0], lists[1]);
+    let references = lists[0].iter().map(|it| between(it, "<AcctSvcrRef>", "<"));
+    assert_eq!(std::collections::BTreeSet::from_iter(references).len(), 6);
+    let families = Vec::from_iter(lists[0].iter().map(|it| between(it, "<Fmly><Cd>", "<")));
+    assert_eq!(families, ["ICDT", "RCDT", "RCDT", "RCDT", "RCDT", "RCDT"]);
+}

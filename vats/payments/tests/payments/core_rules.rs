@@ -1,1 +1,328 @@
-//! A payment between cores has one identity.
+//! A payment between cores has one identity and one end, and no size or clock stops the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    cores::{ACCOUNT, Cores, SECOND, details},
+    *,
+};
+
+fn give_back(world: &World, id: &str, payer: Option<Side>) -> Return {
+    let deadline = Some(world.now() + 10 * SECOND);
+    Return { payment: id.into(), account: ACCOUNT, payer, deadline, ..Return::default() }
+}
+
+fn whole_feed(core: Remote<'_, Core>) -> Vec<CoreRow> {
+    let (mut rows, mut after) = (Vec::new(), None);
+    loop {
+        let page = core.follow(&after, None, Some(true)).wait().unwrap();
+        rows.extend(page.rows);
+        if !page.more {
+            return rows;
+        }
+        after = Some(page.next);
+    }
+}
+
+/// Three banks' accounts pay South under few IDs and on few terms. Its core decides on each by itself, and returns all that it got.
+#[test]
+fn each_payment_has_its_own_verdict_and_key_and_is_returned_to_the_account_that_paid() {
+    for seed in 1..=16_u64 {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let Scheme { banks, ledgers, .. } = cores.scheme;
+        ledgers[2].open_accounts(ACCOUNT, 1, 0, Some(true)).wait().unwrap();
+        let mut state = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mut pick = |count: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (state >> 33) as usize % count
+        };
+        let (deadline, mut calls) = (Some(world.now() + 60 * SECOND), BTreeMap::new());
+        let (south, mut wanted, mut keys) = (cores.books[1].core, BTreeMap::new(), BTreeMap::new());
+        let backups = cores.scheme.back_up(SOUTH);
+        for _ in 0..16 {
+            let (bank, id) = (pick(3), ["rent", "tax"][pick(2)]);
+            let account = [1, 2, ACCOUNT][pick(if bank == 1 { 2 } else { 3 })];
+            let order = Order { account, deadline, ..cores.order(id, "Bo", 5) };
+            let whose = (NAMES[bank].to_owned(), account, id.to_owned());
+            wanted.entry(whose.clone()).or_insert(pick(3) > 0);
+            calls.entry(whose).or_insert_with(|| banks[bank].pay(order));
+            if pick(2) == 0 {
+                continue;
+            }
+            world.run();
+            let offers = whole_feed(south).into_iter().filter(|it| it.event == Event::Offered);
+            for CoreRow { key, bank, account, id, .. } in offers.filter(|_| pick(2) == 0) {
+                let code = (!wanted[&(bank, account, id)]).then(|| "AC01".to_owned());
+                south.answer(vec![Verdict { key, code, reason: None }]).wait().unwrap();
+            }
+        }
+        world.run();
+        for CoreRow { key, bank, account, id, event, .. } in whole_feed(south) {
+            let code = (!wanted[&(bank.clone(), account, id.clone())]).then(|| "AC01".to_owned());
+            if event == Event::Offered {
+                assert_eq!(keys.insert((bank, account, id), key.clone()), None, "seed {seed}");
+                cores.books[1].verdicts.insert(key.clone(), Verdict { key, code, reason: None });
+            }
+        }
+        assert_eq!(BTreeSet::from_iter(keys.values()).len(), wanted.len(), "seed {seed}: {keys:?}");
+        for (whose, call) in calls {
+            let expected = if wanted[&whose] { "committed" } else { "refunded ac01" };
+            assert_eq!(fate(cores.finish(call)), expected, "seed {seed}: {whose:?}");
+        }
+        cores.check();
+        if seed % 2 == 0 {
+            cores.scheme.restore(&backups);
+            cores.check();
+        }
+        for (whose @ (ledger, account, id), _) in wanted.iter().filter(|it| *it.1) {
+            let (end, payer) =
+                (&cores.books[1].ends[&keys[whose]], Side { ledger: ledger.clone(), account: *account });
+            assert_eq!(
+                (end.event, &end.bank, end.account),
+                (Event::Committed, ledger, *account),
+                "seed {seed}"
+            );
+            assert_eq!(south.returns(id, Some(payer.clone())).wait().unwrap().parts, []);
+            // No other bank has the details of South's own.
+            let details = (ledger == "south").then(|| details("Ann"));
+            let terms = Return { details, ..give_back(&world, id, Some(payer.clone())) };
+            let back = cores.finish(south.return_payment(terms)).unwrap();
+            assert_eq!((back.outcome, &back.payee), (Outcome::Committed, &payer), "seed {seed}");
+            let parts = south.returns(id, Some(payer)).wait().unwrap().parts;
+            assert_eq!(Vec::from_iter(parts.iter().map(|it| &it.id)), [&back.id]);
+        }
+        assert_eq!(cores.check(), 0);
+        for ledger in ledgers {
+            let balances = [1, 2, ACCOUNT].map(|it| ledger.balance(it).wait().unwrap().balance);
+            assert_eq!(balances, [OPENING, OPENING, 0], "seed {seed}");
+        }
+        // North's core has heard only of what moved its own account.
+        let paid = wanted
+            .iter()
+            .filter(|((bank, account, _), is_paid)| **is_paid && (&bank[..], *account) == ("north", ACCOUNT));
+        assert_eq!(cores.books[0].verdicts.len(), paid.count(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_core_can_decline_a_return_with_any_code() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    assert_eq!(cores.pay(&cores.order("p", "Bo", 100)), "committed");
+    let call = cores.books[1].core.return_payment(give_back(&world, "p", None));
+    world.advance(SECOND);
+    cores.books[0].read(&world);
+    cores.books[0].verdicts.values_mut().for_each(|it| it.code = Some("no_core".into()));
+    assert_eq!((fate(cores.finish(call)), cores.check()), ("refunded no_core".into(), 100));
+}
+
+/// Whatever is restored, pruned or deployed anew, and whoever is away meanwhile.
+#[test]
+fn no_answer_about_a_payment_that_has_ended_says_less_unless_it_says_that_it_does_not_know() {
+    for (fault, bank, payee) in (0..4).flat_map(|it| [(it, 0, "Bo"), (it, 1, "Bo"), (it, 0, "Nobody")]) {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let Scheme { kernels, centre, ledgers, .. } = cores.scheme;
+        let mut backup = world.backup(kernels[bank]);
+        let call = cores.books[0].core.pay(cores.order("p", payee, 100));
+        world.run();
+        if fault == 1 {
+            backup = world.backup(kernels[bank]);
+        }
+        let end = if fate(cores.finish(call)) == "committed" { State::Committed } else { State::Released };
+        cores.check();
+        let mut core = cores.books[bank].core;
+        world.cut(kernels[bank], centre.kernel);
+        match fault {
+            0 | 1 => world.restore(kernels[bank], &backup),
+            2 => cores.scheme.prune_bank(bank),
+            _ => {
+                let terminate = vatkeep_testkit::admin::Command::Terminate { vat: "bank".into() };
+                world.admin(kernels[bank], terminate).unwrap();
+                let root =
+                    world.deploy::<Bank>(kernels[bank], "bank", bank::run, (ledgers[bank].reference(),));
+                core = world.remote(root.core().wait().unwrap());
+            }
+        }
+        for is_healed in [false, true] {
+            world.advance(A_WHILE);
+            let states = match bank {
+                0 => core.look_up("p", None).wait().map(|all| Vec::from_iter(all.iter().map(|it| it.state))),
+                _ => core.answer(Vec::from_iter(cores.books[1].verdicts.values().cloned())).wait(),
+            };
+            let states = states.map_err(code);
+            let is_unknown =
+                states == Ok(vec![State::TooOld]) || !is_healed && states == Err("later: unavailable".into());
+            assert!(
+                states == Ok(vec![end]) || is_unknown,
+                "{states:?}: {fault}, {bank}, {payee}, {is_healed}"
+            );
+            if bank == 0 && is_healed {
+                // A refund's part may be gone too.
+                assert!(core.returns("p", None).wait().unwrap().restored.is_some(), "{fault}");
+            }
+            world.heal();
+        }
+    }
+}
+
+#[test]
+fn a_restored_bank_gives_a_whole_commit_only_with_its_details_and_at_its_lines_time() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let backups = cores.scheme.back_up(SOUTH);
+    assert_eq!(cores.pay(&cores.order("p", "Bo", 100)), "committed");
+    world.advance(A_WHILE);
+    world.cut(cores.scheme.kernels[0], cores.scheme.centre.kernel);
+    cores.scheme.restore(&backups);
+    let south = cores.books[1].core;
+    let (bare, whole) = (
+        south.follow(None, None, None).wait().unwrap(),
+        south.follow(None, None, Some(true)).wait().unwrap(),
+    );
+    assert_eq!((bare.rows.len(), whole.rows), (1, vec![]));
+    world.heal();
+    world.advance(A_WHILE);
+    let rows = south.follow(Some(whole.next), None, Some(true)).wait().unwrap().rows;
+    let line = south.statement(None, None, None).wait().unwrap().rows.pop().unwrap();
+    let shown = Vec::from_iter(rows.into_iter().map(|it| (it.key, Some(it.at), it.details)));
+    assert_eq!(shown, [(bare.rows[0].key.clone(), line.at, Some(details("Bo")))]);
+}
+
+#[test]
+fn a_made_up_deadline_is_not_shown_and_is_pruned() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let Centre { escrow, tellers, .. } = cores.scheme.centre;
+    let reference = Some(format!("{:032x}~{}~details", 0, 1_u64 << 63));
+    let legs = vec![Leg::new(tellers[2], 1, -1), Leg::new(tellers[1], ACCOUNT, 1)];
+    escrow.settle(Settlement { reference, ..Settlement::new("p", legs) }).wait().unwrap();
+    assert_eq!(cores.check(), 1);
+    assert_eq!(Vec::from_iter(cores.books[1].ends.values().map(|it| it.deadline)), [None]);
+    world.advance(HOUR);
+    cores.scheme.prune_bank(1);
+    assert_eq!(cores.look_up(1, "p"), []);
+}
+
+#[test]
+fn a_wrong_clock_holds_up_nothing_once_it_is_right() {
+    for (bank, jump_ms) in [(0, 86_400_000), (1, 86_400_000), (0, 600_000), (1, 600_000)] {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let Scheme { kernels, centre, .. } = cores.scheme;
+        let open = Order { deadline: Some(world.now() + 300 * SECOND), ..cores.order("p", "Bo", 100) };
+        _ = cores.books[0].core.pay(&open);
+        world.run();
+        // What the bank tries meanwhile fails, and is to be tried again by that clock.
+        world.cut(kernels[bank], centre.kernel);
+        world.skew_clock(kernels[bank], jump_ms);
+        world.advance(100 * SECOND);
+        world.skew_clock(kernels[bank], -jump_ms);
+        world.heal();
+        assert!(cores.pay(&open).starts_with("refunded"), "{bank}, {jump_ms}");
+        assert_eq!(cores.pay(&cores.order("q", "Bo", 7)), "committed", "{bank}, {jump_ms}");
+        assert_eq!(cores.check(), 7);
+    }
+}
+
+#[test]
+fn a_short_keep_for_refuses_no_new_id_that_is_dated_at_its_days_start() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let (ledger, day) = (cores.scheme.ledgers[0], 24 * HOUR);
+    ledger.keep_for(1000).wait().unwrap();
+    world.advance(Duration::from_millis(day.as_millis() as u64 - world.now().0 % day.as_millis() as u64));
+    let [first, second] = [1, 2].map(|it| crate::queues::dated(&world, it));
+    let prune = |cores: &mut Cores<'_>| {
+        cores.check();
+        let end = ledger.statement(None, Some(1000)).wait().unwrap().next.unwrap();
+        while !ledger.prune(&end).wait().unwrap().done {}
+        cores.scheme.prune_bank(0);
+    };
+    world.advance(HOUR);
+    for id in [&first, &crate::queues::dated(&world, 3)] {
+        assert_eq!(cores.pay(&cores.order(id, "Bo", 1)), "committed");
+    }
+    prune(&mut cores);
+    assert_eq!(cores.pay(&cores.order(&first, "Bo", 1)), "error: paid_before");
+    assert_eq!(cores.pay(&cores.order(&second, "Bo", 1)), "committed");
+    world.advance(2 * day);
+    prune(&mut cores);
+    assert_eq!((cores.pay(&cores.order(&second, "Bo", 1)), cores.check()), ("error: paid_before".into(), 3));
+    cores.scheme.prune_escrow();
+    assert_eq!(cores.pay(&cores.order(&second, "Bo", 1)), "error: too_old");
+}
+
+#[test]
+fn each_refusal_of_one_order_has_its_own_count_through_a_restore() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let [kernel] = world.kernels();
+    connect(scheme.centre.escrow, "east", open_ledger(&world, scheme.directory, kernel, "USD"));
+    let order = Order {
+        queue: Some(Queueing { deadline: scheme.in_an_hour(), priority: 0 }),
+        ..order_to("p", "east", 1, 5)
+    };
+    let backups = scheme.back_up(NORTH);
+    for _ in 0..3 {
+        assert_eq!(fate(scheme.banks[0].pay(&order).wait()), "queued");
+        world.advance(A_WHILE);
+    }
+    for backups in [vec![], backups] {
+        scheme.restore(&backups);
+        let notices = scheme.banks[0].follow(None, None).wait().unwrap().rows;
+        assert_eq!(Vec::from_iter(notices.iter().map(|it| it.refused_before)), [None, Some(1), Some(2)]);
+    }
+}
+
+/// Each of many accounts pays under one ID, in a parcel of its own, so whatever goes through them reads much.
+#[test]
+fn no_loop_over_payments_with_details_passes_a_small_limit() {
+    const PAYERS: u64 = 40;
+    let world = World::with_small_limits();
+    let mut cores = Cores::new(&world);
+    let Scheme { banks, ledgers, kernels, centre, .. } = cores.scheme;
+    ledgers[0].open_accounts(100, PAYERS, 10, None).wait().unwrap();
+    let (south, backups) = (cores.books[1].core, cores.scheme.back_up(SOUTH));
+    let pay_all = |cores: &Cores<'_>, id: &str, seconds: u32| {
+        for account in 100..100 + PAYERS {
+            let deadline = Some(world.now() + seconds * SECOND);
+            let ballast = Details { data: Some(vec![0; 7000].into()), ..details("Bo") };
+            let small = Details { remittance: None, ..details("Bo") };
+            for (id, details) in [(id.to_owned(), small), (format!("{id}'s ballast"), ballast)] {
+                _ = banks[0].pay(Order {
+                    account,
+                    deadline,
+                    details: Some(details),
+                    ..cores.order(&id, "Bo", 1)
+                });
+            }
+            world.run();
+        }
+    };
+    // These are offered again, in one list.
+    world.cut(kernels[1], centre.kernel);
+    pay_all(&cores, "rent", 600);
+    world.advance(2 * A_WHILE);
+    world.heal();
+    cores.work(60);
+    assert_eq!(cores.check(), 2 * PAYERS as i64);
+    cores.scheme.restore(&backups);
+    cores.work(60);
+    let found = south.look_up("rent", None).wait().unwrap();
+    assert_eq!(found.iter().filter(|it| it.details.is_some()).count(), PAYERS as usize);
+    assert_eq!(south.look_up("rent", Some(found[7].key.clone())).wait().unwrap(), [found[7].clone()]);
+    assert_eq!(whole_feed(south).iter().filter(|it| it.details.is_some()).count(), 2 * PAYERS as usize);
+    let payer = Some(Side { ledger: "north".into(), account: 107 });
+    assert_eq!(fate(cores.finish(south.return_payment(give_back(&world, "rent", payer)))), "committed");
+    // These expire while their payer is away, and are then pruned.
+    pay_all(&cores, "tax", 10);
+    world.cut(kernels[0], centre.kernel);
+    world.advance(2 * A_WHILE);
+    assert!(south.look_up("tax", None).wait().unwrap().iter().all(|it| it.state == State::Released));
+    world.heal();
+    world.advance(HOUR);
+    (0..2).for_each(|bank| cores.scheme.prune_bank(bank));
+    assert_eq!([cores.look_up(0, "rent"), cores.look_up(1, "tax")], [[], []]);
+}

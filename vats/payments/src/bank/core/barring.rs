@@ -117,7 +117,9 @@ pub(super) async fn reopen(
     for some in released.chunks(MOST_BARRED) {
         ask_to_bar(bank, some).await?.ok_or("the ledger bars nothing yet")?;
     }
-    if last.is_none() {
+    if last.is_some() {
+        sleep(Duration::ZERO).await;
+    } else {
         answer(THE_LEDGER, PATIENCE, bank.read(|it| it.place.party).call::<()>("reopen_deadlines", (since,)))
             .await?;
         this.update(|it| it.reopening = Reopening { since: Some(since), rests_until: None });

@@ -216,6 +216,7 @@ impl Clearing {
         if names.is_empty() {
             return shown;
         }
+        sleep(Duration::ZERO).await;
         tail!(Self::list(this, names, shown))
     }
 

@@ -281,7 +281,7 @@ async fn ask_ledger(
     let state = id_state(bank, key).await?;
     this.update(|it| match (state, &error) {
         _ if it.open_entry(name).is_none_or(|it| it.terms != terms) => {}
-        (IdState::Paid, _) => it.forget(name, &paid_otherwise(name)),
+        (IdState::Paid, _) | (IdState::TooOld, None) => it.forget(name, &paid_otherwise(name)),
         (IdState::Refunded, _) => it.refund(&[(name.clone(), refunded_before())]),
         (IdState::Unused, Some(_)) if may_pay => it.dispatch(this, std::slice::from_ref(name), |_, _| true),
         (IdState::Unused | IdState::TooOld, Some((code, reason))) if is_sure || state == IdState::TooOld => {
