@@ -86,6 +86,8 @@ impl Worker {
                 Ok(_) => answered = Some(next),
                 Err(error) => match bank_code(&error).as_deref() {
                     Some("id_used" | "paid_before" | "refunded_before") => answered = Some(next),
+                    // Each had ended, so the bank was restored meanwhile, and an earlier try of this call may be under way.
+                    Some("part_missing") => return Err(Refusal::from(error).in_doubt()),
                     _ => return Err(error.into()),
                 },
             }

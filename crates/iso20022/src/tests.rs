@@ -186,6 +186,13 @@ fn a_message_goes_to_the_first_of_its_agents_that_is_a_bank() {
             Some(bank)
         );
     }
+    let through = changed(
+        "<Dbtr>",
+        &format!("<IntrmyAgt1><FinInstnId>{}</FinInstnId></IntrmyAgt1><Dbtr>", number("DEBLZ")),
+    );
+    let top = xml::parse(through.as_bytes()).unwrap();
+    let transfer = Transfer::read(Message::within(&top).unwrap()).unwrap();
+    assert_eq!(["west", "south"].map(|it| transfer.may_be_for(&agents, it).unwrap()), [true, false]);
     let clash = [("one", "SOUTFRPP"), ("other", "SOUTFRPPXXX")].map(|it| (it.0.into(), vec![it.1.into()]));
     assert!(Agents::new(clash.into()).is_err());
 }

@@ -102,21 +102,26 @@ impl<'a> Transfer<'a> {
     /// An agent that is not in the table, such as the scheme itself, is passed over.
     pub fn receiver<'b>(&self, agents: &'b Agents) -> Result<Option<&'b str>> {
         let (own, group) = (Some(self.transaction), Some(self.message.group));
-        let between = if self.is_return() { "RtrChain/IntrmyAgt1" } else { "IntrmyAgt1" };
         Self::first_bank(
             agents,
-            [(own, "InstdAgt"), (group, "InstdAgt"), (own, between), self.creditors_agent()],
+            [(own, "InstdAgt"), (group, "InstdAgt"), self.intermediary(), self.creditors_agent()],
         )
+    }
+
+    fn intermediary(&self) -> (Option<&'a Element>, &'static str) {
+        (Some(self.transaction), if self.is_return() { "RtrChain/IntrmyAgt1" } else { "IntrmyAgt1" })
     }
 
     fn creditors_agent(&self) -> (Option<&'a Element>, &'static str) {
         (Some(self.transaction), if self.is_return() { "RtrChain/CdtrAgt" } else { "CdtrAgt" })
     }
 
-    /// Whether it names no other bank of the scheme as its receiver, or as its creditor's.
+    /// Whether it names no other bank of the scheme as its receiver, nor as its creditor's unless this one is its intermediary.
     pub fn may_be_for(&self, agents: &Agents, bank: &str) -> Result<bool> {
-        let named = [self.receiver(agents)?, Self::first_bank(agents, [self.creditors_agent()])?];
-        Ok(named.into_iter().flatten().all(|it| it == bank))
+        let [between, last] =
+            [self.intermediary(), self.creditors_agent()].map(|it| Self::first_bank(agents, [it]));
+        let is_on_its_way = between? == Some(bank) || last?.is_none_or(|it| it == bank);
+        Ok(is_on_its_way && self.receiver(agents)?.is_none_or(|it| it == bank))
     }
 
     /// Whether it names no other bank of the scheme as its sender.

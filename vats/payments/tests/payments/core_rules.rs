@@ -117,6 +117,17 @@ fn a_core_can_decline_a_return_with_any_code() {
     assert_eq!((fate(cores.finish(call)), cores.check()), ("refunded no_core".into(), 100));
 }
 
+#[test]
+fn a_return_of_a_return_does_not_carry_that_ones_data() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    assert_eq!(cores.pay(&cores.order("p", "Bo", 100)), "committed");
+    let back = cores.finish(cores.books[1].core.return_payment(give_back(&world, "p", None))).unwrap();
+    let again = cores.finish(cores.books[0].core.return_payment(give_back(&world, &back.id, None))).unwrap();
+    let expected = Details { data: None, return_of: Some(back.id), ..details("Bo") };
+    assert_eq!(cores.look_up(1, &again.id), [(State::Committed, Some(expected))]);
+}
+
 /// Whatever is restored, pruned or deployed anew, and whoever is away meanwhile.
 #[test]
 fn no_answer_about_a_payment_that_has_ended_says_less_unless_it_says_that_it_does_not_know() {
@@ -218,7 +229,7 @@ fn a_wrong_clock_holds_up_nothing_once_it_is_right() {
         world.cut(kernels[bank], centre.kernel);
         world.skew_clock(kernels[bank], jump_ms);
         world.advance(100 * SECOND);
-        world.skew_clock(kernels[bank], -jump_ms);
+        world.skew_clock(kernels[bank], 0);
         world.heal();
         assert!(cores.pay(&open).starts_with("refunded"), "{bank}, {jump_ms}");
         assert_eq!(cores.pay(&cores.order("q", "Bo", 7)), "committed", "{bank}, {jump_ms}");

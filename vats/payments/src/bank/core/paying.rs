@@ -381,10 +381,14 @@ pub(in crate::bank) async fn pay_return(bank: Ref<Bank>, terms: &Return, part: &
         if first.awaits_details() {
             return Err(for_now("unavailable", "the bank is fetching that payment's details"));
         }
-        let swapped = it.with_details(first.details, Details::unpack).map(|it| Details {
-            payer: it.payee,
-            payee: it.payer,
-            ..it
+        let swapped = it.with_details(first.details, Details::unpack).map(|it| {
+            // A return's data would pass for the message of its own return.
+            Details {
+                payer: it.payee,
+                payee: it.payer,
+                data: it.data.filter(|_| it.return_of.is_none()),
+                ..it
+            }
         });
         let details = terms.details.clone().or(swapped);
         let details = details.ok_or("the bank lacks that payment's details; give the return's `details`")?;
