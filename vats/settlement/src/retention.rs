@@ -5,8 +5,7 @@ use vatkeep_sdk::prelude::*;
 
 use crate::{Cause, cause::Reason, id::Id};
 
-const DAY_MS: u64 = 24 * 3600 * 1000;
-const DEFAULT_MS: u64 = 5 * DAY_MS;
+const DEFAULT_MS: u64 = 5 * 24 * 3600 * 1000;
 
 #[record(compact)]
 #[derive(Default, PartialEq)]
@@ -14,14 +13,6 @@ pub(crate) struct Retention {
     pub keep_ms: Option<u64>,
     /// The latest date of an ID that has been forgotten. It only rises, so safety rests on no clock.
     pub floor: Time,
-    /// The same of the IDs that [stand for a day](day_of). Until a ledger first forgets any ID, `floor` covers those too.
-    #[serde(default, skip_serializing_if = "Option::is_none", rename = "day_floor")]
-    day_floor: Option<Time>,
-}
-
-/// A UUID that is dated at midnight, as one made from a message's settlement date is, may be new all that day, in any time zone.
-fn day_of(id: &Id) -> Option<Time> {
-    id.date().filter(|date| matches!(id, Id::Uuid(_)) && date.0 % DAY_MS == 0)
 }
 
 /// The least by which the wall clock has been ahead of the steady one as a try ended: `since` then, and in the period before.
@@ -68,25 +59,13 @@ impl Retention {
         date.filter(|date| *date <= horizon).inspect(|date| self.floor = self.floor.max(*date)).is_some()
     }
 
-    /// As `forget`, at a ledger. An ID that stands for a day which has yet to end everywhere is kept, as one with no date is.
-    pub fn forget_id(&mut self, id: &Id, horizon: Time) -> bool {
-        let day_floor = self.day_floor.get_or_insert(self.floor);
-        match day_of(id) {
-            Some(day) if day > horizon || now().0 < day.0 + 2 * DAY_MS => return false,
-            Some(day) => *day_floor = day.max(*day_floor),
-            None => {}
-        }
-        self.forget(id.date(), horizon)
-    }
-
     pub fn may_have_forgotten(&self, date: Option<Time>) -> bool {
         date.is_some_and(|date| date <= self.floor)
     }
 
     /// For an ID that has no key.
     pub fn check(&self, id: &Id) -> Result<(), Reason> {
-        let is_spared = || day_of(id).zip(self.day_floor).is_some_and(|(day, floor)| day > floor);
-        if self.floor > Time(0) && self.may_have_forgotten(id.date()) && !is_spared() {
+        if self.floor > Time(0) && self.may_have_forgotten(id.date()) {
             let text =
                 format!("`{id}` is dated before IDs that have been forgotten, so it may have been paid");
             return Err(Reason::new(Cause::TooOld, text));

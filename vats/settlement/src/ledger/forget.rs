@@ -40,7 +40,7 @@ impl Ledger {
             (self.swept, from) = if shares.is_empty() { (connection, 0) } else { (connection - 1, last) };
             room = room.saturating_sub(ROW_LEGS.max(shares.iter().map(|(_, share)| share.moves.len()).sum()));
             declare_lines(shares.len() as u64);
-            let has_keys = |(_, share): &(_, PackedShare)| self.retention.forget_id(&share.id, horizon);
+            let has_keys = |(_, share): &(_, PackedShare)| self.retention.forget(share.id.date(), horizon);
             dated.extend(
                 shares.into_iter().filter(has_keys).map(|(number, share)| ((connection, number), share)),
             );
