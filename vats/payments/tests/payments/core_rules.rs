@@ -244,7 +244,7 @@ fn a_short_keep_for_refuses_no_new_id_that_is_dated_at_its_days_start() {
     let (ledger, day) = (cores.scheme.ledgers[0], 24 * HOUR);
     ledger.keep_for(1000).wait().unwrap();
     world.advance(Duration::from_millis(day.as_millis() as u64 - world.now().0 % day.as_millis() as u64));
-    let [first, second] = [1, 2].map(|it| crate::queues::dated(&world, it));
+    let [first, second, declined] = [1, 2, 4].map(|it| crate::queues::dated(&world, it));
     let prune = |cores: &mut Cores<'_>| {
         cores.check();
         let end = ledger.statement(None, Some(1000)).wait().unwrap().next.unwrap();
@@ -255,6 +255,7 @@ fn a_short_keep_for_refuses_no_new_id_that_is_dated_at_its_days_start() {
     for id in [&first, &crate::queues::dated(&world, 3)] {
         assert_eq!(cores.pay(&cores.order(id, "Bo", 1)), "committed");
     }
+    assert_eq!(cores.pay(&cores.order(&declined, "Nobody", 1)), "refunded ac01");
     prune(&mut cores);
     assert_eq!(cores.pay(&cores.order(&first, "Bo", 1)), "error: paid_before");
     assert_eq!(cores.pay(&cores.order(&second, "Bo", 1)), "committed");

@@ -48,6 +48,11 @@ impl Deadlines {
         self.floors.shared(&0).map(|it| *it).unwrap_or_default()
     }
 
+    /// Whether its bank has had any payment with details.
+    pub fn are_used(&self) -> bool {
+        self.floors().passed.is_some()
+    }
+
     pub fn keep_floors(&mut self, floors: &Floors) {
         self.floors.insert(&0, floors);
     }

@@ -51,6 +51,9 @@ pub(super) struct Keys {
     /// One row, once those are noted: the floor until then.
     #[map(name = "items_floor")]
     pub items_floor: Map<u8, Time>,
+    /// One row: the floor of the IDs that [stand for a day](super::forget::day_of). Until there is one, the other counts for those too.
+    #[map(name = "day_floor")]
+    pub day_floor: Map<u8, Time>,
 }
 
 impl Keys {
@@ -121,7 +124,8 @@ impl Ledger {
         match self.retention.check(id) {
             Err(reason)
                 if !self.keys.awaited_ids.contains(&(account, id.to_string()))
-                    && !self.is_unpaid_item(id, account) =>
+                    && !self.is_unpaid_item(id, account)
+                    && !self.is_of_a_kept_day(id) =>
             {
                 Err(Objection::Refused(reason))
             }
