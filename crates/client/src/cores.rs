@@ -180,8 +180,8 @@ impl Core {
     }
 
     /// Only the one with that key, however many have its ID.
-    pub async fn look_up_key(&self, id: &str, key: &str) -> Result<Vec<CorePayment>, Error> {
-        self.0.read(self.1, "look_up", &(id, key)).await
+    pub async fn look_up_key(&self, key: &str) -> Result<Option<CorePayment>, Error> {
+        self.0.read(self.1, "look_up_key", &(key,)).await
     }
 
     /// The parts that were sent to return one payer's payment.

@@ -120,11 +120,13 @@ pub fn lacks_message(payment: &CorePayment, advice: &str) -> Refusal {
 impl Worker {
     pub(crate) async fn find_by_key(&self, key: &str) -> Result<Option<CorePayment>> {
         let Some(id) = key.rsplitn(3, '~').nth(2) else { return Ok(None) };
-        let mut found = self.core.look_up(id).await?;
-        if found.len() >= FULL_LIST {
-            found = self.core.look_up_key(id, key).await?;
-        }
-        match found.into_iter().find(|it| it.key == key) {
+        let all = self.core.look_up(id).await?;
+        let is_cut_short = all.len() >= FULL_LIST;
+        let found = match all.into_iter().find(|it| it.key == key) {
+            None if is_cut_short => self.core.look_up_key(key).await?,
+            found => found,
+        };
+        match found {
             Some(CorePayment { state: State::TooOld, .. }) => Err(too_old()),
             payment => Ok(payment),
         }

@@ -159,7 +159,7 @@ fn no_answer_about_a_payment_that_has_ended_says_less_unless_it_says_that_it_doe
         for is_healed in [false, true] {
             world.advance(A_WHILE);
             let states = match bank {
-                0 => core.look_up("p", None).wait().map(|all| Vec::from_iter(all.iter().map(|it| it.state))),
+                0 => core.look_up("p").wait().map(|all| Vec::from_iter(all.iter().map(|it| it.state))),
                 _ => core.answer(Vec::from_iter(cores.books[1].verdicts.values().cloned())).wait(),
             };
             let states = states.map_err(code);
@@ -322,9 +322,9 @@ fn no_loop_over_payments_with_details_passes_a_small_limit() {
     assert_eq!(cores.check(), 2 * PAYERS as i64);
     cores.scheme.restore(&backups);
     cores.work(60);
-    let found = south.look_up("rent", None).wait().unwrap();
+    let found = south.look_up("rent").wait().unwrap();
     assert_eq!(found.iter().filter(|it| it.details.is_some()).count(), PAYERS as usize);
-    assert_eq!(south.look_up("rent", Some(found[7].key.clone())).wait().unwrap(), [found[7].clone()]);
+    assert_eq!(south.look_up_key(&found[7].key).wait().unwrap().as_ref(), Some(&found[7]));
     assert_eq!(whole_feed(south).iter().filter(|it| it.details.is_some()).count(), 2 * PAYERS as usize);
     let payer = Some(Side { ledger: "north".into(), account: 107 });
     assert_eq!(fate(cores.finish(south.return_payment(give_back(&world, "rent", payer)))), "committed");
@@ -332,7 +332,7 @@ fn no_loop_over_payments_with_details_passes_a_small_limit() {
     pay_all(&cores, "tax", 10);
     world.cut(kernels[0], centre.kernel);
     world.advance(2 * A_WHILE);
-    assert!(south.look_up("tax", None).wait().unwrap().iter().all(|it| it.state == State::Released));
+    assert!(south.look_up("tax").wait().unwrap().iter().all(|it| it.state == State::Released));
     world.heal();
     world.advance(HOUR);
     (0..2).for_each(|bank| cores.scheme.prune_bank(bank));

@@ -113,13 +113,7 @@ impl<'w> Cores<'w> {
 
     pub fn look_up(&self, bank: usize, id: &str) -> Vec<(State, Option<Details>)> {
         Vec::from_iter(
-            self.books[bank]
-                .core
-                .look_up(id, None)
-                .wait()
-                .unwrap()
-                .into_iter()
-                .map(|it| (it.state, it.details)),
+            self.books[bank].core.look_up(id).wait().unwrap().into_iter().map(|it| (it.state, it.details)),
         )
     }
 }

@@ -246,10 +246,14 @@ impl Core {
         receiving::answer(clearing(bank), &verdicts).await
     }
 
-    /// As the bank's, or only the one with that key.
-    pub async fn look_up(this: Ref<Self>, id: String, key: Option<String>) -> Result<Vec<CorePayment>> {
-        let of = this.read(|it| it.of);
-        admit(of, async |bank| looking_up::look_up_one_or_all(bank, &id, key.as_deref()).await).await
+    /// As the bank's.
+    pub async fn look_up(this: Ref<Self>, id: String) -> Result<Vec<CorePayment>> {
+        admit(this.read(|it| it.of), async |bank| Bank::look_up(bank, id).await).await
+    }
+
+    /// The one with that key, however many have its ID.
+    pub async fn look_up_key(this: Ref<Self>, key: String) -> Result<Option<CorePayment>> {
+        admit(this.read(|it| it.of), async |bank| looking_up::look_up_key(bank, &key).await).await
     }
 
     /// The parts that the settlement account has sent to return a payment. With no `payer`, perhaps others' too.

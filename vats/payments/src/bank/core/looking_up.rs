@@ -40,25 +40,19 @@ impl Clearing {
 
 /// Every payment in or out under an ID.
 pub(in crate::bank) async fn look_up(bank: Ref<Bank>, id: &str) -> Result<Vec<CorePayment>> {
-    look_up_one_or_all(bank, id, None).await
+    check_text("an ID", id, MAX_ID_BYTES)?;
+    catch_up(bank).await?;
+    let (this, gone) = (clearing(bank), own_if_gone(bank, id).await?);
+    let names =
+        this.read(|it| it.entries.beginning_with(id).take_while(|it| it.0 == id).take(SLICE_ROWS).collect());
+    list(this, names, Vec::from_iter(gone)).await
 }
 
-pub(super) async fn look_up_one_or_all(
-    bank: Ref<Bank>,
-    id: &str,
-    key: Option<&str>,
-) -> Result<Vec<CorePayment>> {
-    check_text("an ID", id, MAX_ID_BYTES)?;
-    let (this, only) = (clearing(bank), key.map(parse_key).transpose()?.map(|it| it.0));
-    ensure!(only.as_ref().is_none_or(|it| it.0 == id), "that key is another ID's");
+pub(super) async fn look_up_key(bank: Ref<Bank>, key: &str) -> Result<Option<CorePayment>> {
+    let (name, _) = parse_key(key)?;
     catch_up(bank).await?;
-    let gone = own_if_gone(bank, id, only.as_ref()).await?;
-    let names = match only {
-        Some(name) => vec![name],
-        None => this
-            .read(|it| it.entries.beginning_with(id).take_while(|it| it.0 == id).take(SLICE_ROWS).collect()),
-    };
-    list(this, names, Vec::from_iter(gone)).await
+    let gone = own_if_gone(bank, &name.0).await?.filter(|it| it.key == key);
+    Ok(list(clearing(bank), vec![name], Vec::from_iter(gone)).await?.pop())
 }
 
 async fn list(this: Ref<Clearing>, names: Vec<Name>, shown: Vec<CorePayment>) -> Result<Vec<CorePayment>> {
@@ -66,7 +60,7 @@ async fn list(this: Ref<Clearing>, names: Vec<Name>, shown: Vec<CorePayment>) ->
 }
 
 /// What stands for the settlement account's payment, if the bank has no record of it and its ledger does not call the ID unused.
-async fn own_if_gone(bank: Ref<Bank>, id: &str, only: Option<&Name>) -> Result<Option<CorePayment>> {
+async fn own_if_gone(bank: Ref<Bank>, id: &str) -> Result<Option<CorePayment>> {
     let this = clearing(bank);
     let Some(account) = this.update(|it| it.account.filter(|_| it.lacks_through().is_some())) else {
         return Ok(None);
@@ -77,7 +71,7 @@ async fn own_if_gone(bank: Ref<Bank>, id: &str, only: Option<&Name>) -> Result<O
         Record::Line(paid) => paid.reference.is_none_or(|it| parse_reference(&it).is_none()),
         Record::None | Record::Arriving | Record::Voided => false,
     };
-    if only.is_some_and(|it| it != name) || is_known() {
+    if is_known() {
         return Ok(None);
     }
     let is_gone = id_state(bank, key).await? != IdState::Unused && !is_known();
