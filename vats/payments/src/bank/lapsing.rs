@@ -107,7 +107,7 @@ impl Bank {
     pub(super) fn file_if_dated(&mut self, note: &Note, id: u64) {
         if let Note::RequestsLapsed(_) = note {
             let earlier = self.request_floor.note.replace(id).filter(|it| *it != id);
-            earlier.inspect(|it| _ = self.place.party.call::<()>("drop_notes", ([it],)));
+            earlier.inspect(|it| self.drop_notes(&[*it]));
         }
         if let Some((name, until)) = request_in(note) {
             return self.file_request(name, until, note, id);
@@ -217,7 +217,7 @@ impl Bank {
         if self.request_floor.date > floor {
             _ = write(ledger, random(), &Note::RequestsLapsed(self.request_floor.date.0));
         }
-        ids.chunks(MOST_REMOVED).for_each(|ids| _ = ledger.call::<()>("drop_notes", (ids,)));
+        self.drop_notes(&ids);
         if !keys.is_empty() {
             _ = ledger.call::<()>("forget_requests", (keys,));
         }

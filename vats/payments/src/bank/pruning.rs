@@ -56,6 +56,10 @@ impl Bank {
         }
     }
 
+    pub(super) fn drop_notes(&self, ids: &[u64]) {
+        ids.chunks(page_of(SLICE_ROWS)).for_each(|ids| _ = self.place.party.call::<()>("drop_notes", (ids,)));
+    }
+
     fn drop_spent_notes(&mut self) -> bool {
         let due =
             Vec::from_iter(self.spent_notes.iter().take_while(|(key, _)| key.0 < now()).take(SLICE_ROWS));
@@ -67,9 +71,7 @@ impl Bank {
                 _ = self.place.party.call::<()>("end_await", (key.0, &key.1));
             }
         }
-        for ids in Vec::from_iter(due.iter().flat_map(|(_, (ids, _))| ids)).chunks(2 * SLICE_ROWS) {
-            _ = self.place.party.call::<()>("drop_notes", (ids,));
-        }
+        self.drop_notes(&Vec::from_iter(due.iter().flat_map(|(_, (ids, _))| ids).copied()));
         due.is_empty()
     }
 }

@@ -38,7 +38,7 @@ impl Tries {
     pub fn page_of_holds(&self, connection: ConnectionNo, after: u64) -> Vec<u64> {
         let mut legs = 0;
         let take = |((_, number), Held { share, .. }): (TryName, Held)| {
-            let has_room = legs < PAGE_LEGS;
+            let has_room = legs < page_of(PAGE_LEGS);
             legs += weight(share.moves.len(), share.bytes().len());
             has_room.then_some(number)
         };
