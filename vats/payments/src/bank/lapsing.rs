@@ -231,15 +231,17 @@ impl Bank {
         if self.claims.remove_range(&(from.clone(), 0, any()), &(to.clone(), 0, any()), MOST_REMOVED) > 0 {
             return false;
         }
-        for payer in self.payers_of(name) {
+        if let Some(((_, payer), ())) =
+            self.payroll_payers.iter_from(&(from.clone(), 0)).next().filter(|it| it.0.0 == from)
+        {
             let [first, end] = ['/', '0'].map(|it| (payer, format!("{name}{it}")));
             if self.paid_rows.remove_range(&first, &end, MOST_REMOVED)
                 + self.packed_rows.remove_range(&first, &end, MOST_REMOVED)
-                > 0
+                == 0
             {
-                return false;
+                self.payroll_payers.remove(&(from, payer));
             }
-            self.payroll_payers.remove(&(from.clone(), payer));
+            return false;
         }
         self.listed_ledgers.remove_range(&(from.clone(), any()), &(to.clone(), any()), MOST_REMOVED)
             + self.payroll_ledgers.remove_range(&(from, any(), any()), &(to, any(), any()), MOST_REMOVED)
