@@ -190,6 +190,34 @@ fn an_agreement_stands_once_another_ledger_of_its_currency_is_screened() {
     assert_eq!(scheme.centre.escrow.settle(Settlement::new("x", legs)).wait().unwrap().code, None);
 }
 
+/// Version 0.7 stored its agreements as 0.6 did, and sent the memos that the repeat sends here.
+#[test]
+fn an_agreement_that_was_stored_with_no_ledger_goes_by_its_memo() {
+    let world = crate::left_by_0_6::sandboxed();
+    let scheme = Scheme::new(&world);
+    let (kernel, until) = (scheme.kernels[1], scheme.in_an_hour());
+    let screen = world.deploy::<Screen>(kernel, "screen", &include_bytes!("../0.6.0/screen.wasm")[..], ());
+    let legs = vec![Agreed { ledger: None, currency: Some("EUR".into()), account: 1, amount: 10 }];
+    screen.agree("x", &legs, until).wait().unwrap();
+    world.upgrade(kernel, "screen", vatkeep_vats::SCREEN, ()).unwrap();
+    scheme.ledgers[1].screen(scheme.screening(Accounts(Vec::new()))).wait().unwrap();
+    screen.agree("x", &legs, until).wait().unwrap();
+    let own = world.deploy::<Ledger>(kernel, "own", settlement::ledger::run, ("EUR",));
+    own.screen(scheme.screening(Accounts(Vec::new()))).wait().unwrap();
+    assert_eq!(scheme.centre.escrow.settle(scheme.swap("x", 1)).wait().unwrap().code, None);
+}
+
+#[test]
+fn a_screen_answers_no_vat_of_another_kernel() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let worker = scheme.screen_credits();
+    scheme.ledgers[0].screen(scheme.screening(Accounts::all())).wait().unwrap();
+    let status = scheme.centre.escrow.settle(scheme.swap("x", 2)).wait().unwrap();
+    assert!(status.reason.is_some_and(|it| it.contains("only the ledgers of its own kernel")));
+    assert!(worker.next().poll().is_none());
+}
+
 #[test]
 fn a_vote_that_finds_no_room_puts_nothing_in_doubt() {
     let limits =

@@ -42,6 +42,9 @@ pub struct Directory {
     /// Who has yet to answer the roll call and why, and who has yet to be asked.
     unheard: Map<String, String>,
     uncalled: Map<String, ()>,
+    /// One row: the history in which someone has joined the roll call after its end.
+    #[map(name = "reopened_in")]
+    reopened_in: Map<u8, u64>,
     /// The history whose roll call has begun, and the last entry that it has listed, until it has listed all.
     history: u64,
     listing: Option<String>,

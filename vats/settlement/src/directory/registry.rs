@@ -182,7 +182,7 @@ impl Registry {
     pub fn epochs(&self, parties: Vec<String>) -> Result<Vec<u64>> {
         ensure!(parties.len() <= SLICE_ROWS, "ask for at most {SLICE_ROWS} epochs");
         self.directory.read(|directory| {
-            directory.check_open()?;
+            directory.check_open_to(&vatkeep_sdk::caller().unwrap_or_default(), &parties)?;
             Ok(parties.iter().map(|party| directory.entries.get(party).map_or(0, |it| it.epoch)).collect())
         })
     }
@@ -253,7 +253,7 @@ impl Directory {
     }
 
     fn begin(&mut self, party: &str, identity: u64, claim: Claim, latest: u64) -> Result<Begun> {
-        self.check_open()?;
+        self.check_open_to(party, &[])?;
         let mut entry = self.entries.get(party).unwrap_or_default();
         ensure!(entry.identity.is_none_or(|it| it == identity) || entry.acts == 0, "{ANOTHER}");
         let is_whole = entry.is_whole() && entry.identity == Some(identity);

@@ -68,11 +68,24 @@ impl Directory {
         Ok(())
     }
 
+    /// Any member's vat can join a roll call that had ended, and stay silent. So that holds up no party whose log is whole, unless
+    /// it is one of the `others` that this asks about.
+    pub(super) fn check_open_to(&self, party: &str, others: &[String]) -> Result<()> {
+        let is_heard = |party: &str| !self.unheard.contains(party);
+        let needs_no_latecomer = || {
+            self.reopened_in.get(&0) == Some(incarnation())
+                && self.entries.get(party).is_some_and(|entry| entry.is_whole())
+                && is_heard(party)
+                && others.iter().all(|other| is_heard(other))
+        };
+        self.check_open().or_else(|error| needs_no_latecomer().then_some(()).ok_or(error))
+    }
+
     pub(super) fn next_to_call(&mut self, this: Ref<Self>) -> Option<String> {
         if self.history != incarnation() {
             (self.history, self.listing) = (incarnation(), Some(String::new()));
         }
-        if let Some(after) = self.listing.take() {
+        if let Some(after) = self.listing.clone() {
             let mut slice =
                 Vec::from_iter(self.entries.iter_after(Some(&after)).take(SLICE_ROWS).map(|it| it.0));
             slice.iter().for_each(|party| self.summon(this, party, 0));
@@ -94,6 +107,9 @@ impl Directory {
     pub(super) fn summon(&mut self, this: Ref<Self>, party: &str, epoch: u64) {
         let mut entry = self.entries.get(party).unwrap_or_default();
         if entry.called_in != incarnation() {
+            if self.is_open() {
+                self.reopened_in.insert(&0, &incarnation());
+            }
             self.unheard.insert(party, &SILENT.to_owned());
             self.uncalled.insert(party, &());
             CLOSED.raise(party);

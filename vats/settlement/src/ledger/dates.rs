@@ -35,6 +35,26 @@ pub(super) struct Gap {
     began: Option<Moment>,
 }
 
+/// The clocks at a restore that no directory could vouch for. If the wall clock has gained since, it may have been slow then.
+#[record(compact)]
+struct Unvouched {
+    history: u64,
+    at: Time,
+    lead: i64,
+}
+
+impl Unvouched {
+    /// The end and the start of the span that the lost history may have passed, by the wall clock as it is now.
+    fn span(&self) -> (Time, Time) {
+        (Time(self.at.0.saturating_add_signed(lead().saturating_sub(self.lead))), self.at)
+    }
+}
+
+/// How far the wall clock is ahead of the steady one.
+fn lead() -> i64 {
+    now().0.wrapping_sub(Moment::now().0).cast_signed()
+}
+
 /// What is known of when its lines were written.
 #[section]
 #[derive(Default)]
@@ -53,11 +73,14 @@ pub(super) struct Dating {
     /// Spans for which a history whose floor is lost may have given balances, and in which later lines may be dated. By their ends.
     #[map(name = "unsure_times")]
     unsure_times: Map<Time, Time>,
+    /// One row, from such a restore on.
+    #[map(name = "unvouched")]
+    unvouched: Map<u8, Unvouched>,
 }
 
 impl Dating {
     pub fn note_lead(&mut self) {
-        let lead = now().0.wrapping_sub(Moment::now().0).cast_signed();
+        let lead = lead();
         if self.greatest_lead.get(&0) < Some(lead) {
             self.greatest_lead.insert(&0, &lead);
         }
@@ -82,10 +105,12 @@ impl Dating {
     }
 
     fn check_known(&self, time: Time) -> Result<()> {
-        let span = self.unsure_times.iter_after(Some(&time)).find(|(_, since)| *since <= time);
+        let gained = self.unvouched.get(&0).filter(|it| it.history == incarnation()).map(|it| it.span());
+        let mut spans = self.unsure_times.iter_after(Some(&time)).chain(gained);
+        let span = spans.find(|(until, since)| (*since..*until).contains(&time));
         let Some((Time(until), Time(since))) = span else { return Ok(()) };
         let why = format!(
-            "the ledger's clock was behind another's after a restore that no directory could vouch for, so it does not know the \
+            "the ledger's clock may have been slow after a restore that no directory could vouch for, so it does not know the \
              balances from {since} to {until}"
         );
         Err(Error::new(why).with_data(&Unknown { code: "time_unknown".to_owned(), repeat: false }))
@@ -145,6 +170,9 @@ impl Ledger {
         let Gap { until: restored, began, .. } = self.gap(None);
         let elapsed = began.map_or(0, |began| Moment::now().0.saturating_sub(began.0));
         let until = Time(their_time.0.saturating_sub(elapsed)).max(restored);
+        if self.dating.unvouched.get(&0).is_none_or(|it| it.history != incarnation()) {
+            self.dating.unvouched.insert(&0, &Unvouched { history: incarnation(), at: now(), lead: lead() });
+        }
         self.note_clock();
         self.log_unsure(restored.min(self.line_time()), until);
     }

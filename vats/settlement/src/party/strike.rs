@@ -10,6 +10,7 @@ use crate::SLICE_ROWS;
 
 /// So much of an act counts as a row of a slice.
 pub(super) const ROW_BYTES: usize = 1024;
+const ROOM: usize = 2 * SLICE_ROWS;
 /// An act that is still in use is looked at again this much later, at the earliest.
 const RESPITE: Duration = Duration::from_secs(1);
 
@@ -79,14 +80,14 @@ pub(crate) fn strike_slice<R: Role>(role: &R, horizon: Time) -> Result<bool> {
     }
     let life = |act: &Bytes| decode(act).map(|act| role.life(act));
     let (unfiled, mut room) = party.read(|it| {
-        let (acts, mut room) = (it.acts.iter_from(&it.striking.filed), 2 * SLICE_ROWS);
-        (Vec::from_iter(acts.take_while(|(_, act)| take_room(&mut room, act))), room)
+        let (acts, mut room) = (it.acts.iter_from(&it.striking.filed), ROOM);
+        (Vec::from_iter(acts.sliced().take_while(|(_, act)| take_room(&mut room, act))), room)
     });
     for (number, act) in &unfiled {
         let life = life(act)?;
         party.update(|it| it.file(*number, &life));
     }
-    while room > 0
+    while has_room(room)
         && let Some((key, (subject, last))) =
             party.read(|it| it.ripening.iter().next()).filter(|it| it.0.0 <= horizon)
     {
@@ -116,7 +117,12 @@ pub(crate) fn strike_slice<R: Role>(role: &R, horizon: Time) -> Result<bool> {
     if party.update(Party::resume_rewriting) {
         role.wake();
     }
-    Ok(room > 0)
+    Ok(has_room(room))
+}
+
+/// A slice that has done nothing yet always has some.
+fn has_room(room: usize) -> bool {
+    room == ROOM || room > 0 && !is_spent()
 }
 
 /// Returns whether there was any.

@@ -367,6 +367,17 @@ fn a_change_that_waited_in_a_backup_does_not_undo_a_later_one() {
     assert_eq!(ledger.mandates(None, None).wait().unwrap().rows[1].terms, narrow);
 }
 
+#[test]
+fn a_silent_member_that_joins_a_roll_call_after_its_end_holds_up_no_recovery() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    restore(&world, &back_up(&world, &[market.home]));
+    market.stranger("escrow").1.carry_out(Deed::Other(20, String::new(), 0)).wait().unwrap();
+    assert!(!recovery(market.directory).open);
+    restore(&world, &back_up(&world, &market.banks[..1]));
+    market.pay("x", 10);
+}
+
 const DAY_MS: i64 = 24 * 3600 * 1000;
 
 impl<'w> Market<'w> {
@@ -434,6 +445,25 @@ fn a_ledger_that_a_fast_clock_has_shut_opens_again_on_its_banks_word() {
     restore(&world, &backups);
     assert_eq!(market.code_with_deadline("restored", deadline), None);
     assert_eq!(market.code_with_deadline("passed", before), Some(Cause::Declined));
+}
+
+#[test]
+fn a_clock_that_is_put_right_shows_which_times_a_ledger_with_no_directory_may_have_answered_for() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let (ledger, backups) = (market.ledgers[0], back_up(&world, &market.banks[..1]));
+    world.advance(Duration::from_secs(7200));
+    let noon = Time(world.now().0 - 1);
+    assert_eq!(ledger.balance_after(1, noon).wait(), Ok(OPENING));
+    let skew = |ms| [market.banks[0], market.hub].map(|kernel| world.skew_clock(kernel, ms));
+    skew(-3_600_000);
+    restore(&world, &backups);
+    ledger.open_without("directory").wait().unwrap();
+    world.advance(A_WHILE);
+    market.pay("slow", 1);
+    skew(0);
+    assert!(ledger.balance_after(1, noon).wait().unwrap_err().message().contains("may have been slow"));
+    assert_eq!(ledger.balance_after(1, Time(world.now().0 - 1)).wait(), Ok(OPENING - 1));
 }
 
 /// Each other method of the root changes something, or shows its operator only what the ledger has so far.
