@@ -237,7 +237,8 @@ impl Directory {
             old.map_while(|((its, first), old)| (its == party && first < page.end()).then_some((first, old)));
         let (mut firsts, mut last, mut bytes) = (Vec::new(), None, 0);
         for (first, old) in old {
-            if firsts.len() == MOST_REPLACED || bytes > MOST_REPLACED << 10 || last.is_some() && is_spent() {
+            if firsts.len() == MOST_REPLACED || bytes > MOST_REPLACED << 10 || firsts.len() > 1 && is_spent()
+            {
                 return Ok(Rewritten::TooMany { until: first });
             }
             bytes += old.sealed.len();

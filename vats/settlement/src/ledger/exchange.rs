@@ -40,8 +40,7 @@ impl Ledger {
                     self.reserve_try(&mut session, number, share, timeout_ms, is_firm, may_wait)
                 }
                 ItemOf::End { number, end, tag, share, .. } => {
-                    let name = (session.connection.number, number);
-                    self.take_hold_to_end(name, end, holds.next().flatten()).and_then(|held| {
+                    self.take_hold_to_end(&session, number, end, holds.next().flatten()).and_then(|held| {
                         if end == End::Committed {
                             self.note_time(&session, &mut times, held.is_none().then_some((place, number)));
                         }

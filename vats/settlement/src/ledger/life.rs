@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::{self as rules, Books, Effect, Record, Step};
 
 use super::{
-    IS_CLOSED, Ledger, TryName,
+    IS_CLOSED, Ledger,
     keys::Key,
     migrate::STILL_READING,
     records::Held,
@@ -193,11 +193,13 @@ impl Ledger {
     #[inline]
     pub(super) fn take_hold_to_end(
         &mut self,
-        name: TryName,
+        session: &Session,
+        number: u64,
         end: End,
         found: Option<Held>,
     ) -> Result<Option<Held>, Objection> {
-        if end == End::Committed && self.has_yet_to_vote(name) {
+        let name = (session.connection.number, number);
+        if session.has_hook && end == End::Committed && self.has_yet_to_vote(name) {
             return Err(Objection::Refused(Reason::new(Cause::Screened, UNVOTED)));
         }
         Ok(self.tries.take_hold(name, found))

@@ -225,7 +225,7 @@ impl Ledger {
     }
 
     /// Whether it surely has not voted on a hold. Of one from before a restore, it cannot tell.
-    #[inline]
+    #[cold]
     pub(super) fn has_yet_to_vote(&self, name: TryName) -> bool {
         self.has_rare_rows && self.tries.unscreened.get(&name).is_some_and(|it| it.history == incarnation())
     }

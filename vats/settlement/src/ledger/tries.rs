@@ -37,6 +37,8 @@ pub(super) struct Session {
     /// If it is for a message from the escrow, how many that has. Only a message makes batches and runs.
     pub reserves: Option<usize>,
     pub stalled: super::offers::Stalled,
+    /// With none, every vote would be for the try.
+    pub has_hook: bool,
 }
 
 impl Session {
@@ -66,6 +68,7 @@ impl Ledger {
             dated: None,
             reserves: None,
             stalled: Default::default(),
+            has_hook: self.has_rare_rows && self.hook.screening.contains(&0),
         }
     }
 

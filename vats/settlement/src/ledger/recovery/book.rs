@@ -186,7 +186,7 @@ impl Ledger {
             Booked::End { number, end, tag } | Booked::Try { number, end: Some((end, tag)), .. }
                 if let Some(Held { share, .. }) = self.tries.hold(name(number)) =>
             {
-                let held = self.take_hold_to_end(name(number), end, None);
+                let held = self.take_hold_to_end(session, number, end, None);
                 let held = held.map_err(|_| {
                     format!("its book commits `{}`, on which the ledger has not voted", share.id)
                 })?;
