@@ -286,7 +286,7 @@ fn known_issue_a_restore_with_no_directory_changes_a_past_balance_if_every_clock
     scheme.ledgers[0].open_without("directory").wait().unwrap();
     world.advance(A_WHILE);
     scheme.pay(0, "slow", "bo@south", 1);
-    skew(0);
+    world.advance(2 * HOUR);
     let again = bank.balance_at(1, noon).wait();
     assert!(again.is_err() || again == Ok(OPENING), "a past balance has changed");
 }
