@@ -246,26 +246,21 @@ fn an_upgraded_hub_stops_wrong_pairs_and_knows_a_renamed_banks_windows() {
 }
 
 #[test]
-fn a_queued_payment_that_waits_between_its_hub_and_the_escrow_keeps_its_deadline() {
-    let mut expired = 0;
-    for steps in 0..60 {
+fn a_queued_payment_has_its_deadline_at_the_escrow_and_not_just_the_time_that_was_left() {
+    for is_late in [false, true] {
         let world = World::new();
         let scheme = Scheme::new(&world);
-        scheme.pay(0, "first", "bo@south", 1);
-        let (kernel, deadline) = (scheme.centre.kernel, world.now() + Duration::from_secs(5));
-        scheme.banks[0]
-            .pay(Order { queue: Some(Queueing { deadline, priority: 0 }), ..order_to("x", "south", 1, 5) });
-        (0..steps).for_each(|_| _ = world.step());
-        world.crash(kernel);
-        world.advance(Duration::from_secs(8));
-        world.restart(kernel);
-        world.advance(A_WHILE);
-        let evidence =
-            scheme.centre.escrow.evidence("x", Some(settlement::Side { ledger: "north".into(), account: 1 }));
-        let is_late = evidence.wait().unwrap().unwrap().submitted > Some(deadline);
+        let (kernel, queue) =
+            (scheme.centre.kernel, Some(Queueing { deadline: world.now() + A_WHILE, priority: 0 }));
+        world.cut(kernel, scheme.kernels[1]);
+        scheme.banks[0].pay(Order { queue, ..order_to("x", "south", 1, 5) });
+        world.advance(Duration::from_secs(1));
+        assert_eq!(scheme.ledgers[0].balance(1).wait().unwrap().held, 5);
+        // No timeout counts this, as none counts the time before the escrow has the payment.
+        world.skew_clock(kernel, if is_late { 30_000 } else { 0 });
+        world.heal();
+        world.advance(2 * A_WHILE);
         let fate = fate(scheme.banks[0].payment(1, "x", None).wait().map(Option::unwrap));
-        assert!(fate == "refunded expired" || fate == "committed" && !is_late, "{steps}: {fate}");
-        expired += usize::from(is_late);
+        assert_eq!(fate, if is_late { "refunded expired" } else { "committed" });
     }
-    assert!(expired > 0);
 }

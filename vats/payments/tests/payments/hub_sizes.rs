@@ -112,23 +112,55 @@ fn a_restored_hub_sorts_by_more_cuts_than_a_crank_can_read() {
     assert_eq!(scheme.netted(2, WINDOWS + 1).len(), PENDING);
 }
 
-#[test]
-fn a_close_does_not_chase_the_settlements_that_come_after_it() {
-    let world = World::with_small_limits();
-    let scheme = Scheme::funded(&world);
-    world.cut(scheme.centre.kernel, scheme.kernels[2]);
-    (0..10).for_each(|nth| _ = scheme.settle_one(&format!("early-{nth}"), 2));
-    world.run();
-    let (closing, mut sent) = (scheme.centre.hub.close_window(1), 0);
-    while closing.poll().is_none() {
-        assert!(sent < 600, "it is still listing");
-        (sent..sent + 3).for_each(|nth| _ = scheme.settle_one(&format!("late-{nth}"), 2));
-        sent += 3;
-        if !world.step() || sent == 30 {
-            world.advance(Duration::from_millis(2));
+mod flood {
+    use vatkeep_sdk::prelude::*;
+
+    use crate::{Escrow, EscrowCalls, Leg, Settlement, Teller};
+
+    #[object]
+    pub struct Flood {}
+
+    vat!(Flood);
+
+    impl Vat for Flood {
+        fn start(_: Args) -> Result<Ref<Self>> {
+            Ok(Ref::new(Self {}))
         }
     }
-    assert_eq!(closing.wait().unwrap().positions, []);
+
+    #[methods]
+    impl Flood {
+        /// From when a close begins to list, it submits more each time than a page has.
+        pub async fn pour(_this: Ref<Self>, escrow: Ref<Escrow>, tellers: Vec<Ref<Teller>>) {
+            sleep(Duration::from_millis(2)).await;
+            for round in 0..20 {
+                for nth in 0..250 {
+                    let legs = vec![Leg::new(tellers[0], 9, -1), Leg::new(tellers[2], 1, 1)];
+                    escrow.settle(Settlement::new(format!("late-{round}-{nth}"), legs));
+                }
+                _ = escrow.last_try().await;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_close_does_not_chase_the_settlements_that_come_after_it() {
+    use flood::FloodCalls;
+    let (world, pages) = (World::new(), std::rc::Rc::new(std::cell::Cell::new(0)));
+    let (scheme, count) = (Scheme::funded(&world), pages.clone());
+    let Centre { kernel, escrow, hub, tellers } = scheme.centre;
+    let counting = move |delivery: Delivery<'_>, host: &mut dyn Host| {
+        count.set(count.get() + u32::from(matches!(delivery, Delivery::Call { method: "unfinished", .. })));
+        settlement::escrow::run(delivery, host)
+    };
+    world.upgrade(kernel, "escrow", counting, ()).unwrap();
+    world.cut(kernel, scheme.kernels[2]);
+    (0..500).for_each(|nth| _ = scheme.settle_one(&format!("early-{nth}"), 2));
+    world.run();
+    world.deploy::<flood::Flood>(kernel, "flood", flood::run, ()).pour(escrow.reference(), tellers.to_vec());
+    assert_eq!(hub.close_window(1).wait().unwrap().positions, []);
+    assert!((3..=10).contains(&pages.get()), "{}", pages.get());
 }
 
 #[test]
