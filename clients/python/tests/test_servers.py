@@ -115,16 +115,22 @@ def test_known_issue_a_worker_hangs_if_the_librarys_thread_was_waiting_to_run_at
     run(cluster.address(0), cluster.deploy_probe().token, LOADING, forking)
 
 
+LEADERLESS = """
+import contextlib, socket, eventlet, vatkeep
+unserved = [socket.socket(), socket.socket()]
+for copy in unserved:
+    copy.bind(("127.0.0.1", 0))
+client = vatkeep.Client(["%s:%d" % copy.getsockname() for copy in unserved], timeout_s=1)
+def call():
+    with contextlib.suppress(vatkeep.Refused):
+        client.call(vatkeep.Ref("a" * 32), "echo")
+"""
+
+
+def test_a_client_from_before_eventlets_patch_waits_for_a_leader() -> None:
+    run("", "", LEADERLESS, "eventlet.monkey_patch(); call()")
+
+
 @pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True)
-def test_known_issue_a_client_from_before_eventlets_patch_cannot_wait_for_a_leader() -> None:
-    program = """if True:
-        import contextlib, socket, eventlet, vatkeep
-        unserved = [socket.socket(), socket.socket()]
-        for copy in unserved:
-            copy.bind(("127.0.0.1", 0))
-        client = vatkeep.Client(["%s:%d" % copy.getsockname() for copy in unserved], timeout_s=1)
-        eventlet.monkey_patch()
-        with contextlib.suppress(vatkeep.Refused):
-            client.call(vatkeep.Ref("a" * 32), "echo")
-    """
-    run("", "", program)
+def test_known_issue_a_client_that_called_before_eventlets_patch_cannot_wait_for_a_leader() -> None:
+    run("", "", LEADERLESS, "import signal; signal.alarm(20); call(); eventlet.monkey_patch(); call()")

@@ -227,8 +227,11 @@ class Transport:
         self._idle: list[tuple[float, _Link]] = []
         self._busy: set[_Link] = set()
         self._standbys.clear()
-        self._changed = threading.Condition()
+        self._renew_lock()
         self._process = os.getpid()
+
+    def _renew_lock(self) -> None:
+        self._changed, self._lock_kind = threading.Condition(), threading.Lock
 
     def _leave_parent(self) -> None:
         """Answers name no request, so two processes must never share a connection."""
@@ -241,10 +244,14 @@ class Transport:
                 self._begin()
 
     def _outlive_threads(self) -> None:
-        """A fork or the exit stops the other threads, one of which may have the lock."""
+        """A fork or the exit stops the other threads, one of which may have the lock.
+
+        Eventlet's patch spoils the lock, which can be replaced only while no thread of this client runs.
+        """
         self._leave_parent()
-        if sys.is_finalizing():
-            self._changed = threading.Condition()
+        is_patched = self._lock_kind is not threading.Lock
+        if sys.is_finalizing() or (is_patched and not (self._standbys or self._is_watched or self._busy)):
+            self._renew_lock()
 
     def close(self) -> None:
         self._outlive_threads()
