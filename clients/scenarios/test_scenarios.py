@@ -197,8 +197,11 @@ def test_a_payment_whose_key_a_restore_has_lost_reaches_the_escrow_again(tmp_pat
         payment = banks.hub.begin("settle", banks.escrow, banks.hub.do("new_id"), *banks.tellers, 1, 7)
         eventually(lambda: banks.drivers[0].do("balance", banks.ledgers[0], 1)["held"])
 
+        # Otherwise the escrow may fetch the payment from there before the repeat comes.
+        cluster.signal(1, signal.SIGSTOP)
+        for slot in (1, 2):
+            cluster.callback(cluster.signal, slot, signal.SIGCONT)
         cluster.restore(0, tmp_path / "saved")
-        cluster.signal(2, signal.SIGCONT)
 
         with fails("Rejected Threw in_doubt .* yet to recover"):
             payment.result(PATIENCE_S)
