@@ -316,22 +316,18 @@ fn a_queued_payment_outlasts_its_payees_full_disk() {
 
 #[test]
 fn a_call_that_has_failed_pays_nothing_when_a_backup_resumes_it() {
-    for steps in 1..6 {
-        let world = World::new();
-        let scheme = Scheme::new(&world);
-        let north = scheme.banks[0];
-        scheme.banks[1].request(requests::request("fee", OPENING + 1, scheme.in_an_hour())).wait().unwrap();
-        // With an ID of this form it is in no lot.
-        let order = Order { may_wait: true, ..order("x/0000000000000001", "bo@south", OPENING + 1) };
-        let calls = [north.pay(order), north.accept(1, requests::full("fee"))];
-        (0..steps).for_each(|_| _ = world.step());
-        let backups = scheme.back_up(NORTH);
-        calls.into_iter().for_each(|it| assert!(fate(it.wait()).starts_with("later")));
-        scheme.pay(1, "funds", "ann@north", 5);
-        scheme.restore(&backups);
-        world.advance(5 * A_WHILE);
-        assert_eq!(scheme.balances(), [OPENING + 5, OPENING - 5, OPENING], "{steps}");
-    }
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    world.set_disk_full(scheme.kernels[1], true);
+    let paying = scheme.banks[0].pay(order_to("x", "south", 1, 1));
+    // It is in its last pause before it gives up.
+    world.advance(3 * SECOND);
+    assert!(paying.poll().is_none());
+    let backups = scheme.back_up(NORTH);
+    assert_eq!(fate(paying.wait()), "later: busy");
+    world.set_disk_full(scheme.kernels[1], false);
+    scheme.restore(&backups);
+    assert_eq!(scheme.balances(), [OPENING; 3]);
 }
 
 #[test]

@@ -122,9 +122,13 @@ impl<'w> Mix<'w> {
             6 => self.scheme.prune_bank(0),
             7 => {
                 self.stall(count);
+                let Centre { escrow, tellers, .. } = self.scheme.centre;
+                let legs = vec![Leg::new(tellers[1], 2, -1), Leg::new(tellers[0], FIRST, 1)];
+                _ = escrow.settle(Settlement::new(long("incoming", self.serial, 128), legs));
                 let window = self.scheme.centre.hub.window(None).wait().unwrap().number;
                 let terms = Return { payment: "unused".into(), account: FIRST, ..Return::default() };
                 let calls = (self.scheme.centre.hub.close_window(window), north.return_payment(terms));
+                world.advance(SECOND);
                 self.move_north(1);
                 self.recover();
                 calls.0.wait().unwrap();
