@@ -338,3 +338,19 @@ fn no_loop_over_payments_with_details_passes_a_small_limit() {
     (0..2).for_each(|bank| cores.scheme.prune_bank(bank));
     assert_eq!([cores.look_up(0, "rent"), cores.look_up(1, "tax")], [[], []]);
 }
+
+#[test]
+#[should_panic = "it was not offered under a key of its own"]
+fn known_issue_an_equal_order_takes_the_key_of_an_offer_that_a_restore_lost() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    cores.scheme.ledgers[2].open_accounts(ACCOUNT, 1, 0, Some(true)).wait().unwrap();
+    let backups = cores.scheme.back_up(SOUTH);
+    let order = Order { deadline: Some(cores.scheme.in_an_hour()), ..cores.order("p", "Nobody", 100) };
+    assert_eq!(cores.pay(&order), "refunded ac01");
+    cores.check();
+    cores.scheme.restore(&backups);
+    _ = cores.scheme.banks[2].pay(&order);
+    cores.work(5);
+    assert_eq!(cores.books[1].verdicts.len(), 2, "it was not offered under a key of its own");
+}
