@@ -121,10 +121,16 @@ impl Bank {
 
     /// Up to so many that are unpaid, and the last turn that it has looked at.
     fn slice_of_queue(&self, after: Turn, most: usize) -> (Vec<(Turn, Payment)>, Option<Turn>) {
-        let mut last = None;
-        let slice = self.queue_after(after).take(MOST_IN_SLICE).sliced().inspect(|it| last = Some(it.0));
+        let (mut last, mut count) = (None, 0);
+        let slice = self
+            .queue_after(after)
+            .take(MOST_IN_SLICE)
+            .sliced()
+            .inspect(|it| (last, count) = (Some(it.0), count + 1));
         let unpaid = slice.filter(|(_, it)| !self.is_paid_unseen(&it.payment)).take(most);
-        (unpaid.map(|(turn, kept)| (turn, kept.payment)).collect(), last)
+        let unpaid = unpaid.map(|(turn, kept)| (turn, kept.payment)).collect();
+        vatkeep_sdk::declare_items(count);
+        (unpaid, last)
     }
 }
 

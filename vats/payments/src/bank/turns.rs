@@ -65,7 +65,7 @@ pub(super) async fn secure(bank: Ref<Bank>, key: &OrderKey) -> Result<()> {
     let Some(&last) = calls.last() else { return Ok(()) };
     answer_if_served(THE_LEDGER, PATIENCE, last).await?;
     let has_failed = |call: &&Promise<()>| {
-        !call.settled().is_some_and(|it| it.err().is_none_or(|it| it.code() == Some(Code::NoSuchMethod)))
+        call.settled().is_none_or(|it| it.is_err_and(|it| it.code() != Some(Code::NoSuchMethod)))
     };
     calls.iter().find(has_failed).map_or(Ok(()), |call| heard(THE_LEDGER, call.settled()))
 }
