@@ -417,14 +417,16 @@ fn a_pruned_bar_still_stops_its_payment_when_the_clock_is_set_back() {
     let market = Enrolled::new(&world);
     let (deadline, backups) = (world.now(), back_up(&world, &market.banks[1..]));
     market.ledgers[1].reopen_deadlines(deadline).wait().unwrap();
-    market.ledgers[1].bar_payments(vec![("x".to_owned(), deadline)]).wait().unwrap();
+    market.ledgers[1].bar_payments(["x", "y"].map(|id| (id.to_owned(), deadline)).to_vec()).wait().unwrap();
     for _ in 0..2 {
         world.advance(A_WHILE);
         market.prune_all();
     }
     world.skew_clock(market.banks[1], -DAY_MS);
-    restore(&world, &backups);
-    assert_eq!(market.code_with_deadline("x", deadline), Some(Cause::Declined));
+    for id in ["x", "y"] {
+        assert_eq!(market.code_with_deadline(id, deadline), Some(Cause::Declined));
+        restore(&world, &backups);
+    }
 }
 
 #[test]

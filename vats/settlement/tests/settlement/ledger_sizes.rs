@@ -175,26 +175,30 @@ fn a_companion_drops_any_notes_and_the_directory_takes_the_log_that_is_left() {
     let ledger = market.ledgers[0];
     ledger.keep_for(0).wait().unwrap();
     (0..300).for_each(|id| ledger.note(id, vatkeep_sdk::Bytes::from(vec![1; 10_000])).wait().unwrap());
-    let backups = back_up(&world, &[market.home]);
+    ledger.gone("directory").wait().unwrap();
     (0..6).for_each(|nth| ledger.drop_notes(Vec::from_iter(50 * nth..50 * (nth + 1))).wait().unwrap());
     for _ in 0..2 {
         world.advance(A_WHILE);
         prune(ledger);
     }
-    // It has all the old pages again, and is sent one in their place.
-    restore(&world, &backups);
+    // It still has all the old pages, and is sent one in their place.
+    market.enrol(ledger, None);
     assert!(market.directory.parties(None, None).wait().unwrap().rows.iter().all(|it| it.whole));
 }
 
 #[test]
-fn another_escrows_long_rows_do_not_stop_a_connection() {
+fn another_escrows_long_rows_stop_no_connection_and_no_prune() {
     let world = World::with_small_limits();
     let market = Enrolled::new(&world);
     market.pay("x", 1);
     let (_, stranger) = sender(&market);
     send(stranger, &[reserve(1, long_share(1, 2, 1, 20_000), Some(1 << 30))]);
-    send(stranger, &[reserve(2, long_share(2, 2, 1, 20_000), Some(1 << 30)), end(2, End::Refunded)]);
+    for it in 2..30 {
+        send(stranger, &[reserve(it, long_share(it, 2, 1, 20_000), Some(1 << 30)), end(it, End::Refunded)]);
+    }
     market.connect(market.escrow);
+    market.ledgers[0].keep_for(0).wait().unwrap();
+    prune(market.ledgers[0]);
 }
 
 #[test]
