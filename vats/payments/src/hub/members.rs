@@ -362,25 +362,26 @@ pub(super) async fn admissions(hub: Ref<Hub>, pairs: &[(String, String)]) -> Res
     }))
 }
 
-pub(super) async fn admit(hub: Ref<Hub>, name: &String, bank: &String) -> Result<()> {
+pub(super) async fn admit(hub: Ref<Hub>, name: &String, bank: &str) -> Result<()> {
     check_name(name)?;
     check_address(bank)?;
     let history = incarnation();
     // An escrow that waits for its operator's word knows no name for sure. The seat is checked all the same.
     if !homes(hub, std::slice::from_ref(name)).await.is_err_and(|it| has_code(&it, &[LEDGER_UNAVAILABLE]))
-        && let Some(Admission::Refused(why)) = admissions(hub, &[(name.clone(), bank.clone())]).await?.pop()
+        && let Some(Admission::Refused(why)) =
+            admissions(hub, &[(name.clone(), bank.to_owned())]).await?.pop()
     {
         return Err(refusal("not_allowed", why));
     }
-    change(hub, history, &Note::Member(name.clone(), Some(bank.clone()))).await
+    change(hub, history, &Note::Member(name.clone(), Some(bank.to_owned()))).await
 }
 
-pub(super) async fn expel(hub: Ref<Hub>, name: &String) -> Result<()> {
+pub(super) async fn expel(hub: Ref<Hub>, name: &str) -> Result<()> {
     check_text("a member's name", name, MAX_NAME_BYTES)?;
     change(
         hub,
         incarnation(),
-        &Note::Expelled(name.clone(), member(name).map(|it| format!("{}/bank", it.id))),
+        &Note::Expelled(name.to_owned(), member(name).map(|it| format!("{}/bank", it.id))),
     )
     .await
 }

@@ -8,7 +8,6 @@ mod mole;
 
 /// Members whose ledgers share their mandates with two linked hubs, which have admitted and connected no one.
 struct Open<'w> {
-    world: &'w World,
     directory: Kernel,
     centres: [(Kernel, Remote<'w, Escrow>, Remote<'w, Hub>); 2],
     members: [(Kernel, Remote<'w, Ledger>, Remote<'w, Bank>); 4],
@@ -38,7 +37,7 @@ impl<'w> Open<'w> {
         for (place, (.., bank)) in (0..).zip(members) {
             bank.set_aliases(vec![alias("shop", SHOPS + place, "Shop")]).wait().unwrap();
         }
-        let open = Self { world, directory, centres, members };
+        let open = Self { directory, centres, members };
         centres.iter().for_each(|(.., hub)| hub.link(open.hubs()).wait().unwrap());
         open
     }

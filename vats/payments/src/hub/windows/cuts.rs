@@ -22,6 +22,8 @@ const DIGEST_BYTES: usize = 8;
 const DIGESTS_PER_RUN: usize = 32;
 
 type Digest = [u8; DIGEST_BYTES];
+/// An ID and its payer.
+type Sought = (String, Option<Side>);
 
 fn digest_of((id, payer): &Name) -> Digest {
     digest(&format!("{}/{id}{payer}", id.len())).to_be_bytes()
@@ -54,7 +56,7 @@ pub(super) struct Sorting {
     listed: Map<u64, Bytes>,
     count: u64,
     /// The rest of its latest page, and whether that is the last.
-    unsought: Option<(Vec<(String, Option<Side>)>, bool)>,
+    unsought: Option<(Vec<Sought>, bool)>,
     /// The time of each cut that has been split.
     #[map(name = "cut_times")]
     times: Map<u64, Time>,
