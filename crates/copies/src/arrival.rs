@@ -114,7 +114,7 @@ impl Receiving {
         let (began_us, first) = self.began;
         arrival.filling = Progress::since(first, share, context.now_us - began_us);
         // The program of 0.7 would take mixed rows for whole ones, so no sender is asked to go on while it may come back.
-        if store.keeps_out_0_7()? {
+        if store.is_closed_to_0_7() {
             arrival.next_key = store.next_installed_key().into();
             if context.tick >= self.bookmarked_at_tick + BOOKMARK_TICKS {
                 self.bookmarked_at_tick = context.tick;

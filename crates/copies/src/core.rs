@@ -240,7 +240,7 @@ impl Core {
         };
         let mut core = Self {
             disk,
-            options,
+            options: Options { may_raise_format: || false, ..options },
             context,
             running: None,
             leaving: None,
@@ -359,7 +359,10 @@ impl Core {
     fn open(&mut self) -> Result<()> {
         let damaged = matches!(self.trouble, Some(Error::Damaged(_)));
         let store = match damaged {
-            true => Store::open(Arc::new(SimDisk::new(0)), Options::tiny())?,
+            true => Store::open(
+                Arc::new(SimDisk::new(0)),
+                Options { may_raise_format: || false, ..Options::tiny() },
+            )?,
             false => Store::open(self.disk.clone(), self.options)?,
         };
         self.openings += 1;

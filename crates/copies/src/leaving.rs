@@ -50,7 +50,7 @@ impl Leaving {
         for (&to, link) in &self.links {
             for body in [if self.is_given { Body::Parting(self.pledge) } else { Body::Leaving }, Body::Knock]
             {
-                let bytes = link.envelope(context.config.this, to, self.lineage, body).encode();
+                let bytes = link.envelope(&context.config, to, self.lineage, body).encode();
                 context.outputs.push_back(Output::Send { to, bytes });
             }
         }

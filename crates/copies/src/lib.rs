@@ -62,6 +62,8 @@ pub struct Config {
     pub absent_ticks: u64,
     /// About how much one message carries, of log or of checkpoint.
     pub message_bytes: usize,
+    /// The newest format of store that this copy's program reads.
+    pub format: u32,
 }
 
 impl Config {
@@ -78,6 +80,7 @@ impl Config {
             tick_us: 50_000,
             absent_ticks: 1200,
             message_bytes: 256 << 10,
+            format: vatkeep_store::FORMAT_VERSION,
         }
     }
 }

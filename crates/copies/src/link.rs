@@ -12,7 +12,7 @@
 use vatkeep_store::Position;
 
 use crate::{
-    Trouble,
+    Config, Trouble,
     arrival::Arrival,
     core::BEATS_PER_TICK,
     measures::{Delays, Losses, Times},
@@ -33,6 +33,10 @@ pub(crate) struct Link {
     pub stirred_at_tick: u64,
     pub appended_at_beat: u64,
     pub reported_at_tick: u64,
+    /// The newest that its present session reads.
+    pub format: u32,
+    /// When it was last ignored for reading too old a format, unless it has been heard since.
+    pub refused_at_tick: Option<u64>,
     /// From its present session.
     pub report: Option<Report>,
     /// As it last reported, or said as the leader, in any session.
@@ -88,7 +92,7 @@ impl Link {
             return Verdict::Stale;
         }
         self.stirred_at_tick = beat / BEATS_PER_TICK;
-        self.heard_at_beat = Some(beat);
+        (self.heard_at_beat, self.format, self.refused_at_tick) = (Some(beat), envelope.format, None);
         if is_current {
             self.theirs = self.echo_for(envelope);
             self.ours.exchanges = envelope.echo.exchanges + 1;
@@ -98,6 +102,17 @@ impl Link {
         (self.theirs, self.came_back_with) = (envelope.stamp, None);
         (self.notice_taken, self.clocks_us, self.kept_pledge) = (0, None, self.parting.take());
         Verdict::NewSession
+    }
+
+    /// From now on that session takes nothing that it is sent, since none echoes its stamp.
+    pub fn disown(&mut self) {
+        (self.ours.met, self.ours.exchanges) = (self.ours.met + 1, 0);
+        (self.theirs, self.heard_at_beat, self.came_back_with, self.parting, self.kept_pledge) =
+            Default::default();
+    }
+
+    pub fn is_refused(&self, now_tick: u64) -> bool {
+        self.refused_at_tick.is_some_and(|tick| now_tick - tick <= SILENT_TICKS)
     }
 
     pub fn note_log(&mut self, report: &Report) {
@@ -123,8 +138,9 @@ impl Link {
         }
     }
 
-    pub fn envelope(&self, from: u64, to: u64, lineage: Option<Lineage>, body: Body) -> Envelope {
-        Envelope { version: VERSION, from, to, stamp: self.ours, echo: self.theirs, lineage, body }
+    pub fn envelope(&self, config: &Config, to: u64, lineage: Option<Lineage>, body: Body) -> Envelope {
+        let (from, format) = (config.this, config.format);
+        Envelope { version: VERSION, from, to, stamp: self.ours, echo: self.theirs, lineage, body, format }
     }
 
     pub fn heard_within(&self, ticks: u64, now_tick: u64) -> bool {
@@ -189,7 +205,16 @@ mod tests {
 
     fn from(session: u64, echo: Stamp) -> Envelope {
         let stamp = Stamp { session, ..Stamp::default() };
-        Envelope { version: VERSION, from: 2, to: 1, stamp, echo, lineage: None, body: Body::Knock }
+        Envelope {
+            version: VERSION,
+            from: 2,
+            to: 1,
+            stamp,
+            echo,
+            lineage: None,
+            body: Body::Knock,
+            format: 0,
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Entry, Error, Kind, Position, Result, Store};
+use vatkeep_store::{Entry, Error, Kind, Position, Result, SHARED_FORMAT, Store};
 
 #[derive(Clone, PartialEq, Eq, Default, Serialize, Deserialize)]
 pub(crate) struct Members {
@@ -21,6 +21,8 @@ pub(crate) struct Members {
     pub repeat: bool,
     /// There for good, from the first change that this release makes. See [`crate::forks`].
     pub guard: Option<Guard>,
+    /// The format that is in force from this entry on. Earlier programs write none.
+    pub format: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,8 +56,8 @@ pub(crate) enum Pairing {
 
 impl Members {
     pub fn decode(data: &[u8]) -> Result<Self> {
-        // 0.5.0 wrote no last field.
-        postcard::from_bytes(&[data, &[0]].concat())
+        // Earlier releases wrote up to two fields fewer.
+        postcard::from_bytes(&[data, &[0; 2]].concat())
             .map_err(|_| Error::Damaged("its list of copies is malformed".into()))
     }
 
@@ -167,8 +169,17 @@ impl History {
         Some(std::mem::replace(&mut self.current, next))
     }
 
+    fn last(&self) -> &Members {
+        self.pending.back().map_or(&self.current, |(_, members)| members)
+    }
+
     pub fn guarded_since(&self) -> Option<u64> {
-        Some(self.pending.back().map_or(&self.current, |(_, members)| members).guard?.since)
+        Some(self.last().guard?.since)
+    }
+
+    /// At the end of the log.
+    pub fn format(&self) -> u32 {
+        self.last().format.max(SHARED_FORMAT)
     }
 
     /// And the log holds no change to them.

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Age, Entry, Position, Share};
+use vatkeep_store::{Age, Entry, Position, SHARED_FORMAT, Share};
 
 use crate::{
     Trouble,
@@ -35,20 +35,24 @@ pub(crate) struct Envelope {
     pub echo: Stamp,
     pub lineage: Option<Lineage>,
     pub body: Body,
+    /// The sender's [`crate::Config::format`]. It follows all else.
+    #[serde(skip)]
+    pub format: u32,
 }
+
+/// Programs of this format send their exchanges, but not their format. Earlier ones send neither.
+const UNSTATED_FORMAT: u32 = 4;
 
 impl Envelope {
     pub fn encode(&self) -> Bytes {
-        let exchanges = (self.stamp.exchanges, self.echo.exchanges);
+        let end = (self.stamp.exchanges, self.echo.exchanges, self.format.saturating_sub(UNSTATED_FORMAT));
         match &self.body {
             Body::Report(report) => {
-                encode(&(self, report.outlook, report.extras, report.past, &report.arrival, exchanges))
+                encode(&(self, report.outlook, report.extras, report.past, &report.arrival, end))
             }
-            Body::Raft(message) => encode(&(self, message.proof, exchanges)),
-            Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
-                encode(&(self, digest, exchanges))
-            }
-            _ => encode(&(self, exchanges)),
+            Body::Raft(message) => encode(&(self, message.proof, end)),
+            Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => encode(&(self, digest, end)),
+            _ => encode(&(self, end)),
         }
     }
 
@@ -63,7 +67,9 @@ impl Envelope {
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => *digest = take(&mut rest),
             _ => {}
         }
+        let least_format = if rest.is_empty() { SHARED_FORMAT } else { UNSTATED_FORMAT };
         (envelope.stamp.exchanges, envelope.echo.exchanges) = take(&mut rest);
+        envelope.format = least_format.saturating_add(take(&mut rest));
         Some(envelope)
     }
 }

@@ -10,6 +10,7 @@ mod electing;
 mod fetching;
 mod flow;
 mod forbearing;
+mod formats;
 mod freshness;
 mod handing_over;
 mod health;
@@ -188,6 +189,8 @@ impl Running {
         context.has_stayed_up &= context.config.trusted;
         let lineage = (!store.is_empty()).then(|| saved.lineage.unwrap_or_else(|| lineage::draw(context)));
         let history = History::read(&store, lineage.map(|lineage| lineage.founder))?;
+        // An earlier program may have stored the entry that raised it.
+        store.raise_format(history.format())?;
         let ballot = Ballot { term: saved.term.max(store.last().term), ..saved };
         let freshness = Freshness::unknown(store.last().index, context.now_us);
         let receiving = Receiving::recall(&store)?;
@@ -375,6 +378,7 @@ impl Running {
         while self.node.has_ready() {
             self.handle_ready(context)?;
         }
+        self.disown_earlier_programs(context);
         self.send_saved_if_due(context);
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
@@ -427,6 +431,9 @@ impl Running {
                 self.carry_pledges_to(entry.position);
             }
             self.history.note(&entry)?;
+            if entry.kind == Kind::Members {
+                self.store().raise_format(self.history.format())?;
+            }
             let is_own = self.leads() && entry.position.term == self.node.raft.term;
             self.freshness.note(&entry, is_own, context.now_us);
             self.standing_by.bytes += entry.data.len() as u64;
@@ -590,7 +597,7 @@ impl Running {
 
     fn envelope(&mut self, context: &Context, to: u64, body: Body) -> Envelope {
         let link = self.links.entry(to).or_insert_with(|| Link::new(self.session));
-        link.envelope(context.config.this, to, self.lineage, body)
+        link.envelope(&context.config, to, self.lineage, body)
     }
 
     fn send(&mut self, context: &mut Context, to: u64, body: Body) {

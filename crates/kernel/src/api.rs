@@ -43,6 +43,11 @@ pub trait Storage {
     fn is_upgraded(&self) -> bool {
         true
     }
+
+    /// The store's format, which every program that can lead reads. It never falls.
+    fn format(&self) -> u32 {
+        u32::MAX
+    }
 }
 
 /// Work that the kernel leaves to another thread. See [`crate::Kernel::next_errand`].

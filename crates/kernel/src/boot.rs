@@ -19,8 +19,8 @@ use crate::{
     peers::PairPart,
     secrets::Secrets,
     state::{
-        Backing, COUNTS_KEY, FORMAT, HistoryTables, Ids, KernelTables, LoggedCounts, META_KEY, Meta, TABLES,
-        all_tables,
+        BATCHES_TAG, Backing, COUNTS_KEY, FORMAT, HistoryTables, Ids, KernelTables, LoggedCounts, META_KEY,
+        Meta, PromiseId, TABLES, all_tables,
     },
     timers::Timers,
     vats::VatPart,
@@ -78,7 +78,7 @@ fn update_counts(
     if !all.is_empty() {
         *counts = all;
     }
-    counts.resize(TABLES, 0);
+    counts.resize(TABLES.max(counts.len()), 0);
     for (nth, count) in changed {
         *counts.get_mut(usize::from(nth)).ok_or(BootError::Malformed)? = count;
     }
@@ -180,11 +180,29 @@ impl Recovery {
         }
     }
 
+    fn recount_batches(&mut self) -> u64 {
+        let (nth, mut rows) = (usize::from(BATCHES_TAG) - 1, 0);
+        // Or it could pass for an empty table.
+        all_tables!(self).nth(nth).set_rows(u64::MAX);
+        self.vats.read_only().1.rows().batches.scan(&PromiseId(0), |_, _| {
+            rows += 1;
+            true
+        });
+        all_tables!(self).nth(nth).set_rows(rows);
+        rows
+    }
+
     /// `roster` is every other member. Seal before anything else: each boot starts a branch of history.
     pub fn boot(mut self, roster: &[KernelId]) -> Result<Kernel, BootError> {
-        let (mut meta, counts) = self.meta.clone()?;
+        let (mut meta, mut counts) = self.meta.clone()?;
         let stored_format = std::mem::replace(&mut meta.format, FORMAT);
         (0..TABLES).for_each(|nth| all_tables!(self).nth(nth).set_rows(counts[nth]));
+        // A leader of 0.7 drops the count of `batches`. Any earlier program drops a count past the last table's too, so
+        // that one shows that none has logged them since.
+        if counts.len() == TABLES {
+            counts[usize::from(BATCHES_TAG) - 1] = self.recount_batches();
+            counts.push(0);
+        }
         self.log.counts = counts;
         self.timers.note_saved(meta.uptime_ms);
         let Self {

@@ -55,6 +55,58 @@ fn program(text: &str) -> Vec<u8> {
     [&b"<engine>".repeat(512)[..], &[0; 2048], b"\x0fvatkeep.program", text.as_bytes()].concat()
 }
 
+struct OfFormat(u32, leader::Checkpoint);
+
+impl Storage for OfFormat {
+    fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) {
+        self.1.get(key, found);
+    }
+
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.1.scan(from, visit);
+    }
+
+    fn format(&self) -> u32 {
+        self.0
+    }
+}
+
+#[test]
+fn no_module_is_installed_that_an_earlier_copy_could_not_run() {
+    for (import, since) in [("\x03now", 3), ("\x0aopen_batch", 4), ("\x0dpercent_spent", 5)] {
+        let module = format!("\0asm\x07vatkeep{import}").into_bytes();
+        for format in 3..=5 {
+            let mut leader = Leader::new(Unloaded::default(), |checkpoint| OfFormat(format, checkpoint));
+            let deployed = leader.command(deploy(&module));
+            assert_eq!(deployed.is_ok(), format >= since, "{import} in format {format}");
+            if let Err(refusal) = deployed {
+                assert!(refusal.0.contains("upgrade every copy"));
+                leader.deploy("app");
+                assert_eq!(leader.command(upgrade(&module)).unwrap_err().0, refusal.0);
+            }
+        }
+    }
+}
+
+#[test]
+fn open_batches_are_counted_again_if_a_leader_of_0_7_has_dropped_their_count() {
+    const COUNTS: &[u8] = &[0, 2];
+    const BATCHES: u8 = 77;
+    let mut stored = None;
+    let mut leader = Leader::new(Unloaded::default(), |checkpoint| stored.insert(checkpoint).clone());
+    let (rows, filler) = (stored.unwrap().0, leader.deploy("filler"));
+    let counts = || postcard::from_bytes::<Vec<u64>>(&rows.borrow()[COUNTS]).unwrap();
+    (0..20).for_each(|_| leader.call(filler, "fill"));
+    let cut = postcard::to_stdvec(&counts()[..usize::from(BATCHES) - 1]).unwrap();
+    rows.borrow_mut().insert(COUNTS.into(), cut);
+    rows.borrow_mut().extend((1..=3u64).map(|id| ([&[BATCHES], &id.to_be_bytes()[..]].concat(), vec![0])));
+
+    leader.crash_and_restart(Unloaded::default());
+    (0..20).for_each(|_| leader.call(filler, "fill"));
+
+    assert_eq!(counts()[usize::from(BATCHES) - 1], 3);
+}
+
 #[test]
 fn a_module_leaves_the_store_once_no_vat_has_it_and_can_be_deployed_again() {
     let mut stored = None;

@@ -110,7 +110,11 @@ impl Storage for Rows {
     }
 
     fn is_upgraded(&self) -> bool {
-        self.0.has_latest_format()
+        self.format() > vatkeep_store::SHARED_FORMAT
+    }
+
+    fn format(&self) -> u32 {
+        self.0.format()
     }
 
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {

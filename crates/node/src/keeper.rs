@@ -105,7 +105,6 @@ impl Keeper {
         let options = Options {
             cache_bytes: shared.config.memory().block_cache_bytes(),
             archive_log_bytes: crate::archiving::kept_log_bytes(&shared.dir, &shared.config),
-            may_raise_format: if has_copies { crate::upgrading::are_copies_upgraded } else { || true },
             ..Options::default()
         };
         let Some(config) = config else {

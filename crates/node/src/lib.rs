@@ -50,7 +50,6 @@ mod statement;
 mod tls;
 mod traces;
 mod turns;
-mod upgrading;
 
 pub use address::{check_member, is_host};
 pub use admin::{Access, Door, Passes, gather, local_user, scatter};

@@ -46,10 +46,11 @@ pub use store::{Lineage, Restoring, Snapshot, Stats, Store, set_archived, stamp}
 pub use throttle::Throttle;
 pub use tree::{Miss, Reader, SharedView};
 
-/// The version of a store's files. Every earlier one is read too.
-pub const FORMAT_VERSION: u32 = 4;
-/// That of 0.6 and 0.7. It has the same bytes, and the next number only keeps their programs out.
-const SHARED_FORMAT: u32 = 3;
+/// The version of a store's files and of what they hold. Every earlier one is read too.
+pub const FORMAT_VERSION: u32 = 5;
+/// That of 0.6 and 0.7. Its files are laid out as later ones are, whose numbers keep out programs that would misread
+/// their rows, or could not run their modules.
+pub const SHARED_FORMAT: u32 = 3;
 
 #[derive(Clone, PartialEq, Eq, Debug, thiserror::Error)]
 pub enum Error {
@@ -116,7 +117,7 @@ pub struct Options {
     pub archive_log_bytes: u64,
     /// The least time between two checks of a stored page, and how long a cached block may go unused.
     pub upkeep_us: u64,
-    /// Asked at each sync. Until it says yes, the store stays open to the program of 0.7.
+    /// Whether a kernel's only copy takes the newest format. One of several waits for [`Store::raise_format`].
     pub may_raise_format: fn() -> bool,
     /// Mixed into the log's checksums, so that no message can pass for an entry.
     pub salt: u64,

@@ -28,7 +28,8 @@ pub use stats::Stats;
 
 use self::{checkpoints::Rows, stats::Counters};
 use crate::{
-    Disk, Entry, Error, FORMAT_VERSION, File, Identity, Kind, Options, Position, Reader, Result, Tail,
+    Disk, Entry, Error, FORMAT_VERSION, File, Identity, Kind, Options, Position, Reader, Result,
+    SHARED_FORMAT, Tail,
     backup::Backups,
     log::{Entries, Log},
     net::Net,
@@ -107,10 +108,14 @@ impl Store {
         let (header, reach) = (&version.header, Reach(state_file.clone()));
         let base = (header.position, header.digest);
         let log = Log::open(disk.clone(), options, base, header.log_start, header.first_frame(), reach)?;
-        let least_format = if (options.may_raise_format)() { FORMAT_VERSION } else { crate::SHARED_FORMAT };
-        let format = saved.as_ref().map_or(least_format, |saved| saved.version.max(least_format));
+        let is_alone = state.as_ref().is_none_or(|state| state.ballot.is_empty());
+        let least_format =
+            if is_alone && (options.may_raise_format)() { FORMAT_VERSION } else { SHARED_FORMAT };
+        // A store that nothing has used may yet be filled by copies of an earlier program.
+        let used = saved.as_ref().filter(|_| !is_alone || log.last().index > 0);
+        let format = used.map_or(least_format, |saved| saved.version.max(least_format));
         version.pages.format.store(format, Relaxed);
-        let is_outdated = saved.is_some_and(|saved| saved.version < format)
+        let is_outdated = saved.is_some_and(|saved| saved.version != format)
             || state.as_ref().is_some_and(|state| !copied && state.identity != identity);
         let state = match state {
             Some(state) if copied => state,
@@ -228,7 +233,7 @@ impl Store {
     /// Like [`Store::sync`]. If the entries may be confirmed while this is their only copy, a second record of them is synced too.
     pub fn sync_as(&self, is_only_copy: bool) -> Result<u64> {
         self.guard(|| {
-            self.keeps_out_0_7()?;
+            self.update_state()?;
             let began = std::time::Instant::now();
             let (bytes, has_content) = self.0.log.sync(is_only_copy)?;
             if bytes > 0 {
@@ -244,18 +249,31 @@ impl Store {
         })
     }
 
-    /// Raises the store's format if that may now be done. Returns whether it has been.
-    pub fn keeps_out_0_7(&self) -> Result<bool> {
-        let is_raised = (self.0.options.may_raise_format)()
-            && self.0.pages.format.swap(FORMAT_VERSION, Relaxed) < FORMAT_VERSION;
-        if self.0.is_outdated.swap(false, Relaxed) || is_raised {
+    fn update_state(&self) -> Result<()> {
+        if self.format() < FORMAT_VERSION && (self.0.options.may_raise_format)() && self.ballot().is_empty() {
+            self.raise_format(FORMAT_VERSION)?;
+        }
+        if self.0.is_outdated.swap(false, Relaxed) {
             self.change_state(|_| {})?;
         }
-        Ok(self.is_closed_to_0_7())
+        Ok(())
     }
 
-    pub(crate) fn is_closed_to_0_7(&self) -> bool {
-        self.0.pages.format.load(Relaxed) >= FORMAT_VERSION
+    /// No program that reads only earlier formats can open the store.
+    pub fn format(&self) -> u32 {
+        self.0.pages.format.load(Relaxed)
+    }
+
+    /// Durably makes [`Store::format`] at least this.
+    pub fn raise_format(&self, format: u32) -> Result<()> {
+        if self.0.pages.format.fetch_max(format, Relaxed) < format {
+            self.change_state(|_| {})?;
+        }
+        Ok(())
+    }
+
+    pub fn is_closed_to_0_7(&self) -> bool {
+        self.format() > SHARED_FORMAT
     }
 
     /// Entries up to `index` will never be replaced, so a checkpoint may cover them.
@@ -293,7 +311,7 @@ impl Store {
     fn change_state(&self, change: impl FnOnce(&mut State)) -> Result<()> {
         let (twin, state) = &mut *self.0.state.lock();
         change(state);
-        self.guard(|| twin.save(self.0.pages.format.load(Relaxed), state))?;
+        self.guard(|| twin.save(self.format(), state))?;
         self.0.copied.store(state.identity != self.0.identity, Relaxed);
         Ok(())
     }

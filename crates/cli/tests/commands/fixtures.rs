@@ -498,7 +498,7 @@ async fn a_store_is_closed_to_earlier_programs_once_every_copy_has_been_seen_on_
         let leader = At(network.dir(network.ready(1).await.unwrap()));
         let is_raised = async || {
             leader.run(format_args!("vat deploy {} example:questions", vatkeep_client::new_key())).await;
-            slots.iter().all(|&slot| format_of(&network, slot) == 4)
+            slots.iter().all(|&slot| u32::from(format_of(&network, slot)) == vatkeep_store::FORMAT_VERSION)
         };
         eventually("each store had the new format", is_raised).await;
     }

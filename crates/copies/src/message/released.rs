@@ -95,7 +95,16 @@ fn envelopes() -> Vec<Envelope> {
     let (stamp, echo) =
         (Stamp { session: 1 << 60, met: 1, exchanges: 0 }, Stamp { session: 1 << 61, met: 2, exchanges: 0 });
     let lineage = Some(Lineage { founder: 1, number: 1 << 62 });
-    let seal = |body| Envelope { version: VERSION, from: 2, to: 3, stamp, echo, lineage, body };
+    let seal = |body| Envelope {
+        version: VERSION,
+        from: 2,
+        to: 3,
+        stamp,
+        echo,
+        lineage,
+        body,
+        format: SHARED_FORMAT,
+    };
     bodies.into_iter().map(seal).collect()
 }
 
@@ -108,5 +117,16 @@ fn every_message_is_written_and_read_as_release_0_5_0_did() {
         let added = written.strip_prefix(&released[..]).unwrap();
         assert!(added.iter().all(|&byte| byte == 0));
         assert_eq!(Envelope::decode(&released).unwrap().encode(), written);
+    }
+}
+
+#[test]
+fn every_message_shows_which_format_its_sender_reads() {
+    let format_of = |bytes: &[u8]| Envelope::decode(bytes).unwrap().format;
+    for (line, envelope) in include_str!("released.hex").lines().zip(envelopes()) {
+        let written = Envelope { format: 5, ..envelope }.encode();
+        assert_eq!(format_of(&hex::decode(line).unwrap()), 3);
+        assert_eq!(format_of(&written[..written.len() - 1]), 4);
+        assert_eq!(format_of(&written), 5);
     }
 }

@@ -23,7 +23,12 @@ impl Running {
         if envelope.version != VERSION || envelope.to != this || from == this || from == raft::INVALID_ID {
             return Ok(());
         }
+        let is_refused = envelope.format < self.store().format();
         let link = self.links.entry(from).or_insert_with(|| Link::new(self.session));
+        if is_refused {
+            (link.refused_at_tick, link.stirred_at_tick) = (Some(context.tick), context.tick);
+            return Ok(());
+        }
         self.has_gone_back |= link.is_from_lost_future(&envelope);
         let verdict = link.admit(&envelope, context.beat);
         if verdict == Verdict::Stale {
@@ -315,6 +320,12 @@ impl Running {
         let (store, raft) = (self.store().clone(), &self.node.raft);
         if !self.is_following_in(piece.transfer.0) {
             return Ok(());
+        }
+        if let Content::Start { origin: Origin { members, .. }, .. } | Content::End { members, .. } =
+            &piece.content
+            && !members.is_empty()
+        {
+            store.raise_format(Members::decode(members)?.format)?;
         }
         let is_taken = self.receiving.take(&store, piece, self.lineage, context)?;
         if is_taken && let Content::End { position, members, digest } = piece.content.clone() {

@@ -107,8 +107,8 @@ impl Running {
         let is_committed =
             raft.commit_to_current_term() && raft.raft_log.committed == raft.raft_log.last_index();
         // Others are filled from a backup only once a kernel has recorded what it is. That kernel releases nothing.
-        let may_begin = (self.tickets.is_some() || (is_committed && self.store().is_whole()))
-            && (!is_alone || self.is_backup(context));
+        let is_ready = || is_committed && self.store().is_whole() && !self.owes_format(context);
+        let may_begin = (self.tickets.is_some() || is_ready()) && (!is_alone || self.is_backup(context));
         let was_serving = self.tickets.is_some();
         let serves = leads && raft.lead_transferee.is_none() && may_begin;
         if self.tickets.take_if(|tickets| !serves || tickets.term != term).is_some() {
@@ -419,10 +419,15 @@ impl Running {
         let ready = |copy| self.is_within(LAG_TICKS, context, copy);
         let change = current.next(config.this, &config.wanted, reachable, ready);
         let only_guard = || begins_guard.then(|| Members { repeat: false, ..current.clone() });
-        if let Some(next) = change.or_else(only_guard).or_else(|| self.voting_out(context)) {
+        let format = self.due_format(context);
+        let only_format = || (format > self.history.format()).then(|| current.clone());
+        if let Some(next) =
+            change.or_else(only_guard).or_else(only_format).or_else(|| self.voting_out(context))
+        {
             let last = raft.raft_log.last_index();
             let since = current.guard.map(|guard| guard.since).or(begins_guard.then_some(last + 1));
-            let next = Members { guard: since.map(|since| Guard { since, digest: self.digest() }), ..next };
+            let next =
+                Members { guard: since.map(|since| Guard { since, digest: self.digest() }), format, ..next };
             // Raft checks only that there is a change. `apply` works out the real one from the members.
             let change = ConfChange {
                 change_type: ConfChangeType::AddNode,

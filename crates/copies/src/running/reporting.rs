@@ -236,7 +236,14 @@ impl Running {
         let is_pair = status.copies.len() == PAIR;
         let partner = self.partner_of_three(status);
         let missed_partner = partner.filter(|it| !it.reachable && status.leader.is_none());
-        Some(if !foreign.is_empty() {
+        let is_refused = |copy: &u64| self.links.get(copy).is_some_and(|link| link.is_refused(context.tick));
+        let refused: Vec<u64> = status.copies.iter().map(|copy| copy.number).filter(is_refused).collect();
+        Some(if !refused.is_empty() {
+            format!(
+                "copy {} runs an earlier program, which cannot read this kernel's store, and takes no part; upgrade it",
+                list(refused)
+            )
+        } else if !foreign.is_empty() {
             format!(
                 "copy {} holds a different store; move aside whichever is not the kernel's",
                 list(foreign)

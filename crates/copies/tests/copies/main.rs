@@ -1,5 +1,6 @@
 mod backing_up;
 mod dating;
+mod formats;
 mod four;
 mod health;
 mod histories;

@@ -26,6 +26,8 @@ pub struct World {
     pub machines: BTreeMap<u64, Machine>,
     pub wanted: Vec<u64>,
     pub confirmed: Vec<u64>,
+    /// The newest format, once a record has been confirmed that a kernel wrote by it.
+    pub confirmed_format: u32,
     /// One-way: nothing from the first reaches the second.
     pub cuts: Vec<(u64, u64)>,
     /// The chance in 1,000 that a message is lost, and that it is repeated much later.
@@ -88,6 +90,8 @@ pub struct Machine {
     /// Its clock runs, and its messages wait.
     pub reads_nothing: bool,
     pub sync_us: u64,
+    /// The newest that the program which starts here next reads.
+    pub format: u32,
     /// Saving a new term holds the whole copy for this long, with all that it had to say in that step.
     pub ballot_us: u64,
     held_until_us: u64,
@@ -113,6 +117,8 @@ pub struct Kernel {
     store: Store,
     reader: Reader,
     pub history: Vec<u64>,
+    /// Its first record in the newest format.
+    raised_from: Option<usize>,
     /// A ticket, the history's length at it, and the least that this may be: a write follows all that had been confirmed.
     waiting: VecDeque<(u64, usize, usize)>,
 }
@@ -149,7 +155,14 @@ impl Kernel {
         }
         let expected = (history.len().saturating_sub(PASSING_RECORDS)..history.len()).flat_map(passing_keys);
         assert!(passing.is_empty() || passing == expected.collect(), "a row was lost, or has come back");
-        Ok(Self { tenure, store: store.clone(), reader, history, waiting: VecDeque::new() })
+        Ok(Self {
+            tenure,
+            store: store.clone(),
+            reader,
+            history,
+            raised_from: None,
+            waiting: VecDeque::new(),
+        })
     }
 }
 
@@ -182,6 +195,7 @@ impl World {
             machines: BTreeMap::new(),
             wanted: wanted.to_vec(),
             confirmed: Vec::new(),
+            confirmed_format: 0,
             cuts: Vec::new(),
             mishaps_per_mille: 0,
             writing: true,
@@ -247,6 +261,7 @@ impl World {
             paused: false,
             reads_nothing: false,
             sync_us: 2000,
+            format: vatkeep_store::FORMAT_VERSION,
             ballot_us: 0,
             held_until_us: 0,
             disk_hangs: false,
@@ -284,6 +299,7 @@ impl World {
     pub fn start_with(&mut self, copy: u64, change: impl FnOnce(&mut Config)) {
         let mut config = Config { message_bytes: 1024, ..Config::new(copy, self.wanted.clone()) };
         config.absent_ticks = self.absent_ticks;
+        config.format = self.machine(copy).format;
         change(&mut config);
         let options =
             Options { kept_log_bytes: self.kept_log_bytes, upkeep_us: self.upkeep_us, ..Options::tiny() };
@@ -347,7 +363,7 @@ impl World {
 
     /// A restored backup may lack the newest records, and counts its terms afresh.
     pub fn begin_another_history(&mut self) {
-        (self.confirmed, self.leaders) = Default::default();
+        (self.confirmed, self.confirmed_format, self.leaders) = Default::default();
     }
 
     /// Takes the messages that have come for a paused copy.
@@ -481,6 +497,9 @@ impl World {
             let ticket = if self.writing && (self.is_busy || self.rng.u8(..3) > 0) {
                 let id = if self.is_repetitive { 0 } else { self.rng.u64(..) };
                 kernel.history.push(id);
+                if kernel.store.format() == vatkeep_store::FORMAT_VERSION {
+                    kernel.raised_from.get_or_insert(length);
+                }
                 self.written_us.extend((!self.is_repetitive).then_some(((length, id), self.now_us)));
                 core.append(
                     kernel.tenure,
@@ -526,6 +545,11 @@ impl World {
                 (Output::Lead { tenure, store, copied, last_record: (age, at_us) }, kernel) => {
                     self.told_age = age.after_us(self.now_us - at_us);
                     self.told_copied.push(copied);
+                    assert!(
+                        machine.format >= self.confirmed_format,
+                        "a program leads that cannot read the log"
+                    );
+                    assert!(store.format() >= self.confirmed_format, "a kernel is told of an earlier format");
                     // It may have been deposed again within this step.
                     if let Status { role: Role::Leader, term, .. } = core.status() {
                         assert_eq!(
@@ -573,6 +597,9 @@ impl World {
             let shared = length.min(self.confirmed.len());
             assert!(kernel.history[..shared] == self.confirmed[..shared], "two histories were confirmed");
             self.confirmed.extend(&kernel.history[shared..length]);
+            if kernel.raised_from.is_some_and(|from| from < length) {
+                self.confirmed_format = self.confirmed_format.max(kernel.store.format());
+            }
         }
     }
 

@@ -11,6 +11,7 @@ mod footprints;
 mod found;
 mod frozen;
 mod ids;
+mod imports;
 mod key;
 mod lent;
 mod many;
@@ -59,6 +60,7 @@ pub(crate) const FORMAT: u32 = 5;
 pub(crate) const META_KEY: &[u8] = &[0];
 /// Each table's count of rows, in the last record of an epoch. From format 5.
 pub(crate) const COUNTS_KEY: &[u8] = &[0, 2];
+pub(crate) const BATCHES_TAG: u8 = 77;
 
 /// An owner, the number of one of its maps, the key's object or zero, and the key's bytes.
 pub(crate) type MapKey = (ObjectId, u32, ObjectId, Tail);

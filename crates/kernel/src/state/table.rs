@@ -123,6 +123,11 @@ impl Backing {
         self.storage.borrow().is_upgraded()
     }
 
+    /// The first host function that the module imports, and that a copy's program may lack.
+    pub fn unshared_import(&self, module: &[u8]) -> Option<&'static str> {
+        super::imports::first_after(self.storage.borrow().format(), module)
+    }
+
     pub fn new(storage: Box<dyn Storage>, checkpointed: u32, seed: u64) -> Rc<Self> {
         Rc::new(Self {
             books: Books {

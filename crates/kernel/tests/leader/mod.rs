@@ -22,7 +22,7 @@ const LAG_EPOCHS: usize = 3;
 pub const NULL: Value<'_> = Value { body: NULL_BODY, refs: &[] };
 
 #[derive(Clone, Default)]
-pub struct Checkpoint(Rc<RefCell<BTreeMap<Vec<u8>, Vec<u8>>>>);
+pub struct Checkpoint(pub Rc<RefCell<BTreeMap<Vec<u8>, Vec<u8>>>>);
 
 impl Storage for Checkpoint {
     fn get(&mut self, key: &[u8], found: &mut dyn FnMut(&[u8])) {

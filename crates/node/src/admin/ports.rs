@@ -66,7 +66,6 @@ impl Shared {
         super::delegate::clear_folders(&self.dir);
         tokio::spawn(self.clone().keep_recording_notes());
         tokio::spawn(self.clone().keep_lists_abreast());
-        tokio::spawn(self.clone().await_upgrade_of_copies());
         tokio::spawn(self.clone().keep_noting_the_archives_lag());
         tokio::spawn(self.clone().keep_telling_the_archives_end());
         let open = |whom: &str, address: SocketAddr| {

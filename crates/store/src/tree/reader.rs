@@ -147,9 +147,9 @@ impl Reader {
         self.view.borrow().source.pages.room_bytes.load(Relaxed)
     }
 
-    /// See [`crate::Options::may_raise_format`].
-    pub fn has_latest_format(&self) -> bool {
-        self.view.borrow().source.pages.format.load(Relaxed) >= crate::FORMAT_VERSION
+    /// See [`crate::Store::format`].
+    pub fn format(&self) -> u32 {
+        self.view.borrow().source.pages.format.load(Relaxed)
     }
 
     pub fn share(&self) -> SharedView {

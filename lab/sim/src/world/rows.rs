@@ -29,7 +29,7 @@ impl Storage for Rows {
     }
 
     fn is_upgraded(&self) -> bool {
-        self.0.has_latest_format()
+        self.0.format() > vatkeep_store::SHARED_FORMAT
     }
 
     fn try_vacant_until(&mut self, from: &[u8]) -> Result<Vec<u8>, SlowWork> {

@@ -22,6 +22,12 @@ impl VatStep<'_> {
         module: &[u8],
         cause: Cause<'_>,
     ) -> Result<(), AdminError> {
+        if let Some(name) = self.log.backing().unshared_import(module) {
+            return Err(AdminError(format!(
+                "the module needs `{name}`, which a copy that runs an earlier program lacks; upgrade every copy of this \
+                 kernel and start it, or drop it from the list, and then try again"
+            )));
+        }
         let known = self.runner.codes.iter().position(|(known, _)| *known == id);
         let code = CodeNo(known.unwrap_or(self.runner.codes.len()) as u32);
         if known.is_none_or(|known| !self.runner.codes[known].1) {
