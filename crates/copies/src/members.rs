@@ -139,7 +139,8 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn read(store: &Store, founder: Option<u64>) -> Result<Self> {
+    /// `committed` is an entry that is known to be so.
+    pub fn read(store: &Store, founder: Option<u64>, committed: Position) -> Result<Self> {
         let checkpoint = store.snapshot();
         let current = match &checkpoint.members()[..] {
             [] => Members { voters: founder.into_iter().collect(), repeat: true, ..Members::default() },
@@ -147,7 +148,7 @@ impl History {
         };
         let mut history = Self { current, since: checkpoint.position(), pending: VecDeque::new() };
         store.later_members()?.iter().try_for_each(|entry| history.note(entry))?;
-        while history.pending.len() > 1 {
+        while history.pending.len() > 1 || history.pending.front().is_some_and(|(at, _)| *at == committed) {
             history.apply_next(u64::MAX);
         }
         Ok(history)

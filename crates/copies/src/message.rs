@@ -35,7 +35,7 @@ pub(crate) struct Envelope {
     pub echo: Stamp,
     pub lineage: Option<Lineage>,
     pub body: Body,
-    /// The sender's [`crate::Config::format`]. It follows all else.
+    /// The sender's [`crate::Config::format`]. It follows the exchanges.
     #[serde(skip)]
     pub format: u32,
 }
@@ -47,9 +47,15 @@ impl Envelope {
     pub fn encode(&self) -> Bytes {
         let end = (self.stamp.exchanges, self.echo.exchanges, self.format.saturating_sub(UNSTATED_FORMAT));
         match &self.body {
-            Body::Report(report) => {
-                encode(&(self, report.outlook, report.extras, report.past, &report.arrival, end))
-            }
+            Body::Report(report) => encode(&(
+                self,
+                report.outlook,
+                report.extras,
+                report.past,
+                &report.arrival,
+                end,
+                report.vouches,
+            )),
             Body::Raft(message) => encode(&(self, message.proof, end)),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => encode(&(self, digest, end)),
             _ => encode(&(self, end)),
@@ -70,6 +76,9 @@ impl Envelope {
         let least_format = if rest.is_empty() { SHARED_FORMAT } else { UNSTATED_FORMAT };
         (envelope.stamp.exchanges, envelope.echo.exchanges) = take(&mut rest);
         envelope.format = least_format.saturating_add(take(&mut rest));
+        if let Body::Report(report) = &mut envelope.body {
+            report.vouches = take(&mut rest);
+        }
         Some(envelope)
     }
 }
@@ -215,6 +224,9 @@ pub(crate) struct Report {
     /// And so does this.
     #[serde(skip)]
     pub arrival: Option<Arrival>,
+    /// It has finished listening, or its store is as a clean stop left it. It follows the sender's format.
+    #[serde(skip)]
+    pub vouches: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -18,7 +18,8 @@
 //! With four voters, two others have all that this copy helped to do. So any two that have stores will do in step 1.
 //!
 //! With two voters, the other has all of it, and any change of the voters too. So it alone will do, if the more recent of
-//! the two logs leaves those two: at most one of the disks has gone back.
+//! the two logs leaves those two, and one of them can vouch for its past: it has listened enough in this process, or it
+//! stopped cleanly. Two that have both crashed may both have gone back to before the third voted again, so they wait for it.
 
 use std::{
     cmp::Ordering,
@@ -71,6 +72,8 @@ pub(crate) struct Own<'a> {
     pub pledge: Option<Pledge>,
     pub has_four_voters: bool,
     pub pairing: Pairing,
+    /// See [`Report::vouches`].
+    pub vouches: bool,
     /// Those of the members that may vote.
     pub voters: BTreeSet<u64>,
 }
@@ -193,7 +196,14 @@ impl Rejoin {
     }
 
     fn has_heard_enough_of_pair(&self, own: &Own) -> bool {
-        self.partner(own).is_some_and(|(_, report)| report.is_intact() || self.ticks >= LAST_COPY_TICKS)
+        self.partner(own).is_some_and(|(_, report)| {
+            let is_kept = |pledge: Pledge| recency(own.last) >= recency(pledge.last);
+            let is_vouched_for = own.vouches
+                || report.vouches
+                || report.has_joined()
+                || report.vitals.own_pledge.is_some_and(is_kept);
+            report.is_intact() || (is_vouched_for && self.ticks >= LAST_COPY_TICKS)
+        })
     }
 
     /// No change leaves one voter, so this copy has never been one. Nor will it be until every newcomer is ready.

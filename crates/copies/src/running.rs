@@ -47,7 +47,7 @@ use crate::{
     leaving::Leaving,
     link::Link,
     measures::{Commits, Jitter},
-    members::History,
+    members::{History, PAIR, Pairing},
     message::{Body, Envelope, Lineage, Pledge, RaftMessage, Report},
     raft_log::{RaftLog, from_raft},
     rejoin::{Phase, Rejoin},
@@ -73,6 +73,8 @@ struct Ballot {
     unused: u8,
     followed: Followed,
     stop: Stop,
+    /// The last entry that [settled](Pairing::Settled) a pair. The log does not show that its last change is committed.
+    paired_at: Position,
 }
 
 /// Whether the last process to use this store stopped cleanly. One that was forced to join may never have met the keeper
@@ -89,6 +91,8 @@ enum Stop {
 pub(crate) struct Running {
     node: RawNode<RaftLog>,
     saved: Ballot,
+    /// For the next ballot.
+    paired_at: Position,
     lineage: Option<Lineage>,
     history: History,
     session: u64,
@@ -180,15 +184,15 @@ impl Running {
     pub fn new(store: Store, damaged: bool, context: &mut Context) -> Result<Self> {
         let saved = match &store.ballot()[..] {
             [] => Ballot::default(),
-            // 0.6.0, 0.5.0 and 0.4.0 each wrote one field fewer.
-            bytes => postcard::from_bytes(&[bytes, &[0; 4]].concat())
+            // 0.7.0, 0.6.0, 0.5.0 and 0.4.0 each wrote one field fewer.
+            bytes => postcard::from_bytes(&[bytes, &[0; 6]].concat())
                 .map_err(|_| Error::Damaged("its ballot is malformed".into()))?,
         };
         context.config.trusted &=
             !store.is_empty() && context.held.is_none_or(|held| held.is_in(&store, saved));
         context.has_stayed_up &= context.config.trusted;
         let lineage = (!store.is_empty()).then(|| saved.lineage.unwrap_or_else(|| lineage::draw(context)));
-        let history = History::read(&store, lineage.map(|lineage| lineage.founder))?;
+        let history = History::read(&store, lineage.map(|lineage| lineage.founder), saved.paired_at)?;
         // An earlier program may have stored the entry that raised it.
         store.raise_format(history.format())?;
         let ballot = Ballot { term: saved.term.max(store.last().term), ..saved };
@@ -197,6 +201,7 @@ impl Running {
         let mut running = Self {
             node: new_node(store, ballot, &history, context),
             saved,
+            paired_at: saved.paired_at,
             lineage,
             history,
             session: context.rng.u64(1..),
@@ -274,6 +279,12 @@ impl Running {
     fn bears_out(&self, pledge: &Pledge) -> bool {
         let is_own = !self.store().is_empty() && !self.store().is_copied();
         is_own && [Stop::Unnoted, Stop::Pledged(*pledge)].contains(&self.saved.stop)
+    }
+
+    /// See [`Report::vouches`].
+    fn vouches(&self) -> bool {
+        self.rejoin.phase != Phase::Listening
+            || matches!(self.saved.stop, Stop::Pledged(pledge) if self.bears_out(&pledge))
     }
 
     pub fn may_erase(&self) -> bool {
@@ -378,6 +389,9 @@ impl Running {
         while self.node.has_ready() {
             self.handle_ready(context)?;
         }
+        if self.paired_at != self.saved.paired_at {
+            self.save_ballot(context)?;
+        }
         self.disown_earlier_programs(context);
         self.send_saved_if_due(context);
         if let Some(error) = self.node.store().failure.take() {
@@ -409,6 +423,7 @@ impl Running {
             vote: raft.vote,
             followed,
             stop: Stop::None,
+            paired_at: self.paired_at,
             ..self.saved
         }
     }
@@ -522,6 +537,9 @@ impl Running {
                     None => format!("copies {:?} vote, and {:?} are being filled", now.voters, now.learners),
                 });
             }
+            if self.history.pairing() == Pairing::Settled && self.history.current.all().count() > PAIR {
+                self.paired_at = self.history.since;
+            }
         }
         self.node.advance_apply_to(committed);
         self.store().commit(committed);
@@ -573,7 +591,7 @@ impl Running {
     /// Starts Raft again from the store, with the same term and vote.
     fn reload(&mut self, context: &mut Context) -> Result<()> {
         let (store, ballot) = (self.store().clone(), self.ballot());
-        self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder))?;
+        self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder), self.paired_at)?;
         self.freshness = Freshness::unknown(store.last().index, context.now_us);
         self.node = new_node(store, ballot, &self.history, context);
         self.unsynced.clear();

@@ -181,6 +181,8 @@ async fn a_dead_copy_is_voted_out_so_that_the_others_come_back_from_crashes_and_
     world.at(first).until("check", "needs copy 3").await;
     world.at(first).refuses("copies force-join --yes", "needs both").await;
     world.network.start(second).unwrap();
+    world.at(first).until("check", "until copy 1 answers").await;
+    world.at(first).ok("copies force-join --yes").await;
     world.settle("fourth", 9).await;
 
     world.network.start(dead).unwrap();

@@ -45,6 +45,7 @@ fn report(trouble: Trouble) -> Body {
         extras: None,
         past: None,
         arrival: None,
+        vouches: false,
     }))
 }
 
@@ -126,7 +127,8 @@ fn every_message_shows_which_format_its_sender_reads() {
     for (line, envelope) in include_str!("released.hex").lines().zip(envelopes()) {
         let written = Envelope { format: 5, ..envelope }.encode();
         assert_eq!(format_of(&hex::decode(line).unwrap()), 3);
-        assert_eq!(format_of(&written[..written.len() - 1]), 4);
+        let stated_at = written.iter().rposition(|&byte| byte != 0).unwrap();
+        assert_eq!(format_of(&written[..stated_at]), 4);
         assert_eq!(format_of(&written), 5);
     }
 }

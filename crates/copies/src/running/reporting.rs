@@ -16,8 +16,8 @@ use crate::{
 const LAST_RESORT: &str = "run `vatkeep stop`, `vatkeep backup FILE --yes` and `vatkeep restore FILE` at a copy whose store \
                            is intact, and start the others with empty stores";
 const REFILL: &str = "If that copy's store or machine is lost, start an empty store under the same number";
-const VOTED_OUT: &str = "is voted out until it has caught up. Meanwhile the other two come back from a crash unaided, but \
-                         it cannot stand in for either, so the kernel stops while one of them is away";
+const VOTED_OUT: &str = "is voted out until it has caught up. Meanwhile either of the other two comes back from a crash \
+                         unaided, but it cannot stand in for either, so the kernel stops while one of them is away";
 
 impl Running {
     pub(super) fn others(&self, context: &Context) -> BTreeSet<u64> {
@@ -104,6 +104,7 @@ impl Running {
                 misses_a_voter: self.misses_a_voter(context),
             }),
             arrival: self.receiving.arrival().filter(|it| it.lineage == self.lineage).cloned(),
+            vouches: self.vouches(),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
         self.links.entry(copy).and_modify(|link| link.reported_at_tick = context.tick);

@@ -255,6 +255,20 @@ fn two_emptied_copies_are_refilled_once_both_of_the_others_answer() {
 }
 
 #[test]
+#[should_panic(expected = "a stale or forgetful leader answered")]
+fn known_issue_two_old_disks_and_a_lagging_copy_lose_a_record_if_all_restart_and_the_fourth_is_late() {
+    let mut world = World::of(4, 3);
+    let (leader, [forgetful, lagging, holder]) = (world.leader(), world.all_followers());
+    let images = [leader, forgetful].map(|copy| (copy, world.machine(copy).disk.image()));
+    world.power_off(lagging);
+    world.run_ms(300);
+    world.power_off(holder);
+    images.into_iter().for_each(|(copy, image)| world.swap_disk(copy, image));
+    [leader, forgetful, lagging].into_iter().for_each(|copy| world.start(copy));
+    world.run_ms(8000);
+}
+
+#[test]
 fn three_copies_become_four_and_then_three_again() {
     let mut world = World::with_seed(4);
     world.run_ms(3000);

@@ -35,7 +35,7 @@ fn with_one_voted_out(seed: u64) -> (World, [u64; 3]) {
 }
 
 #[test]
-fn after_a_minute_a_dead_copy_is_voted_out_and_the_others_crash_in_turn_and_together_unaided() {
+fn after_a_minute_a_dead_copy_is_voted_out_and_the_others_crash_in_turn_unaided() {
     let mut world = World::with_seed(1);
     world.power_off(1);
     world.run_ms(59_000);
@@ -45,15 +45,63 @@ fn after_a_minute_a_dead_copy_is_voted_out_and_the_others_crash_in_turn_and_toge
         let alarm = world.status(copy).alarm.unwrap();
         assert!(alarm.contains("Copy 1 is voted out") && alarm.contains("cannot stand in"), "{alarm}");
     }
-    for (crashed, most_ms) in [(&[2][..], 1000), (&[3], 1000), (&[2, 3], 4000), (&[3], 1000)] {
-        crashed.iter().for_each(|&copy| world.power_off(copy));
-        crashed.iter().for_each(|&copy| world.start(copy));
+    for crashed in [2, 3, 3] {
+        world.power_off(crashed);
+        world.start(crashed);
         let ms = world.confirm_more();
-        assert!(ms <= most_ms, "{crashed:?}: {ms} ms");
+        assert!(ms <= 1000, "{crashed}: {ms} ms");
     }
     world.heal();
     world.power_off(2);
     world.confirm_more();
+}
+
+#[test]
+fn two_voters_that_crash_together_wait_for_the_third_or_for_one_override() {
+    each_seed(6, |seed| {
+        let (mut world, [leader, partner, third]) = with_one_voted_out(seed);
+        [leader, partner].into_iter().for_each(|copy| world.power_off(copy));
+        [leader, partner].into_iter().for_each(|copy| world.start(copy));
+        world.assert_nothing_is_confirmed_for_ms(10_000);
+        assert_eq!(world.status(leader).waiting_for, [third]);
+        match seed % 3 {
+            0 => world.start(third),
+            1 => world.core(leader).join_without_the_others(),
+            _ => world.core(partner).join_without_the_others(),
+        }
+        assert!(world.confirm_more() <= 1000);
+    });
+}
+
+#[test]
+fn a_voter_that_has_stopped_cleanly_repairs_the_other_with_no_checkpoint_and_no_third() {
+    each_seed(40, |seed| {
+        let mut world = World::empty(seed, &[1, 2, 3]);
+        (world.absent_ticks, world.kept_log_bytes) = (40, 1 << 20);
+        let mut world = world.founded();
+        let (leader, [partner, third]) = (world.leader(), world.followers());
+        let (kept, lost) = if seed % 2 == 0 { (leader, partner) } else { (partner, leader) };
+        let old = world.machine(lost).disk.image();
+        // A quiet kernel makes no checkpoint that covers the vote.
+        world.writing = false;
+        world.power_off(third);
+        await_voters(&mut world, 2);
+        world.run_ms(500);
+        world.writing = true;
+        world.confirm_more();
+        world.kill(lost);
+        match seed / 2 % 5 {
+            0 => world.swap_disk(lost, SimDisk::new(seed)),
+            1 => world.swap_disk(lost, old),
+            2 => [20, 4116].into_iter().for_each(|at| world.machine(lost).disk.flip_bit_at("rows", at, 0)),
+            3 => world.power_off(lost),
+            _ => {}
+        }
+        world.stop(kept);
+        [kept, lost].into_iter().for_each(|copy| world.start(copy));
+        world.confirm_more();
+        world.heal();
+    });
 }
 
 #[test]
@@ -399,7 +447,30 @@ fn two_disks_from_a_time_of_three_voters_wait_for_the_third_copy() {
 }
 
 #[test]
-#[should_panic(expected = "a stale or forgetful leader answered")]
-fn known_issue_two_disks_from_the_time_of_two_voters_lose_a_record_if_the_third_copy_starts_late() {
+fn two_disks_from_the_time_of_two_voters_wait_for_the_third_copy() {
     start_two_old_disks_before_the_third(40);
+    each_seed(20, |seed| {
+        let (mut world, old) = with_two_disks_back(seed, 40);
+        if seed % 3 > 0 {
+            world.swap_disk(old[seed as usize % 3 - 1], SimDisk::new(seed));
+        }
+        old.into_iter().for_each(|copy| world.start(copy));
+        world.assert_nothing_is_confirmed_for_ms(8000);
+        world.start(6 - old[0] - old[1]);
+        world.run_ms(3000);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a stale or forgetful leader answered")]
+fn known_issue_a_disk_from_a_clean_stop_of_one_of_two_voters_and_an_empty_one_lose_a_record() {
+    let (mut world, [leader, partner, third]) = with_one_voted_out(1);
+    world.stop(leader);
+    let stopped = world.machine(leader).disk.image();
+    world.heal();
+    world.power_off(third);
+    world.swap_disk(leader, stopped);
+    world.swap_disk(partner, SimDisk::new(1));
+    [leader, partner].into_iter().for_each(|copy| world.start(copy));
+    world.run_ms(8000);
 }
