@@ -22,6 +22,8 @@ pub(crate) struct Needs {
     pub uncovered_bytes: u64,
     /// A checkpoint may write again as much as `rows` holds.
     pub rows_bytes: u64,
+    /// The same without its free pages, which one live page near the end keeps in the file.
+    pub live_bytes: u64,
     /// For the log's next segments.
     pub log_bytes: u64,
     pub free_in_rows_bytes: u64,
@@ -39,21 +41,22 @@ impl Reserve {
         })
     }
 
-    /// Holds what is owed, and some slack. After a shortage it asks for the slack twice, so that the space it gave up is
-    /// not mistaken for space that has come back. Scattered pages may stand for all of the second.
+    /// Holds what is owed, and some slack. After a shortage it asks for a second slack, for the rows that are live, so that
+    /// the space it gave up is not mistaken for space that has come back. Scattered pages may stand for all of that.
     pub fn fill(&self, needs: &Needs, after_shortage: bool) -> Result<()> {
-        let slack = (needs.rows_bytes + needs.log_bytes).min(self.most_slack_bytes);
+        let [slack, second] = [needs.rows_bytes, needs.live_bytes]
+            .map(|rows| (rows + needs.log_bytes).min(self.most_slack_bytes));
         // The log cannot use the free pages of `rows`.
         let least = needs.log_bytes.min(slack).saturating_sub(needs.free_in_log_bytes);
-        let with = |times: u64| {
+        let with = |more: u64| {
             let slack =
-                (times * slack).saturating_sub(needs.scattered_in_rows_bytes).max(slack / UNSCATTERED_SHARE);
+                (slack + more).saturating_sub(needs.scattered_in_rows_bytes).max(slack / UNSCATTERED_SHARE);
             let bytes =
                 (needs.owed_bytes + needs.uncovered_bytes + slack).saturating_sub(needs.free_in_rows_bytes);
             bytes.max(least).next_multiple_of(self.most_slack_bytes.div_ceil(64).max(1))
         };
-        let (size, wanted) = (self.file.size()?, with(1));
-        let asked = if after_shortage { with(2) } else { wanted };
+        let (size, wanted) = (self.file.size()?, with(0));
+        let asked = if after_shortage { with(second) } else { wanted };
         // A try that fails holds all the free space for a moment, in which a write of the log would fail.
         if asked.saturating_sub(size) > self.file.free_bytes() {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());

@@ -205,6 +205,11 @@ impl Tree {
         pages * u64::from(self.version().header.page_bytes)
     }
 
+    pub fn live_bytes(&self) -> u64 {
+        let free_bytes = self.space.free_in_lots_of(1) * u64::from(self.version().header.page_bytes);
+        self.file_bytes().saturating_sub(free_bytes)
+    }
+
     pub fn has_old_versions(&self) -> bool {
         !self.retired.is_empty()
     }

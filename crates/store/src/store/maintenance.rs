@@ -208,6 +208,7 @@ impl Store {
             owed_bytes: owed_bytes(tree),
             uncovered_bytes: log.bytes_after(tree.version().header.position.index),
             rows_bytes: tree.file_bytes(),
+            live_bytes: tree.live_bytes(),
             log_bytes: log.bytes_to_drain(),
             free_in_rows_bytes: tree.free_bytes()?,
             scattered_in_rows_bytes: tree.scattered_free_bytes(),

@@ -234,6 +234,22 @@ fn a_shortage_ends_once_the_rows_that_caused_it_are_gone_though_the_file_cannot_
 }
 
 #[test]
+fn that_is_so_though_the_disk_has_no_room_for_the_whole_file_again() {
+    let disk = SimDisk::new(1);
+    let options = Options { reserve_bytes: 1 << 20, ..Options::tiny() };
+    let store = Store::open(Arc::new(disk.clone()), options).unwrap();
+    (0..8000).try_for_each(|number| enqueue(&store, number)).unwrap();
+    disk.set_capacity(Some(disk.used_bytes() - disk.open("reserve").unwrap().size().unwrap() / 2));
+    disk.open("reserve").unwrap().truncate(0).unwrap();
+    store.maintain().unwrap();
+    assert!(store.is_space_low());
+
+    (0..7900).try_for_each(|number| dequeue(&store, number)).unwrap();
+
+    assert!(!store.is_space_low(), "{:?}", store.stats());
+}
+
+#[test]
 fn the_rows_shrink_with_no_further_checkpoint() {
     let disk = SimDisk::new(1);
     let (store, value) = (open(&disk).unwrap(), vec![1; 8 << 20]);
