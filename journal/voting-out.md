@@ -14,7 +14,7 @@ With one machine dead, a crash of a second copy stopped the kernel until an oper
 | [Four copies](four-copies.md) | A machine and a site. It stays the answer for those who have them. |
 | **Vote the silent copy out** | Service if a second copy is lost before the first has returned and caught up |
 
-The last was chosen. A copy that has been silent for a minute is more likely dead than cut off, and a crash is more common than a second lost machine. What is given up costs time and never a record, and an empty store under the lost copy's number ends it.
+The last was chosen. A copy that has been silent for a minute is more likely dead than cut off, and a crash is more common than a second lost machine. What is given up was thought to cost time and never a record, which [was wrong](bugs/two-voters-guessed.md). An empty store under the lost copy's number ends the wait.
 
 ## How
 
