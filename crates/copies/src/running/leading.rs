@@ -302,6 +302,8 @@ impl Running {
         context.note(format!("sending copy {copy} {what} of the log up to entry {index}"));
         self.sending.insert(copy, sending);
         self.keep_log(context);
+        // Any follower may have to go on with it, and must not trim its log first.
+        self.report_to_all(context);
         first.into_iter().for_each(|piece| self.send(context, copy, Body::Piece(piece)));
     }
 

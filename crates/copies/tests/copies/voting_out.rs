@@ -462,7 +462,7 @@ fn two_disks_from_the_time_of_two_voters_wait_for_the_third_copy() {
 }
 
 #[test]
-#[should_panic(expected = "a stale or forgetful leader answered")]
+#[should_panic(expected = "two copies led in one term")]
 fn known_issue_a_disk_from_a_clean_stop_of_one_of_two_voters_and_an_empty_one_lose_a_record() {
     let (mut world, [leader, partner, third]) = with_one_voted_out(1);
     world.stop(leader);
