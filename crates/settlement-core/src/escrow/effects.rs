@@ -40,7 +40,8 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             (_, None) => None,
             _ if self.waits_to_end(part) => None,
             (_, Some(end)) => {
-                let with_share = end == End::Refunded && stage != Stage::Held && self.keeps_refund(part);
+                // One that cannot be called refunded is in no book, so a restore would free any key that it took.
+                let with_share = self.is_unbarred_refund() && stage != Stage::Held && self.keeps_refund(part);
                 Some(Owed::End { end, with_share })
             }
         }

@@ -331,8 +331,7 @@ fn a_call_that_has_failed_pays_nothing_when_a_backup_resumes_it() {
 }
 
 #[test]
-#[should_panic(expected = "it was refunded, and is unused")]
-fn known_issue_a_second_restore_frees_an_id_that_was_refunded_during_the_first() {
+fn a_second_restore_frees_no_id_that_was_refunded_during_the_first() {
     for steps in 1..8 {
         let world = World::new();
         let scheme = Scheme::new(&world);
