@@ -216,6 +216,24 @@ fn a_connection_that_waited_in_a_backup_undoes_no_later_disconnect() {
 }
 
 #[test]
+fn work_that_trapped_at_the_escrow_goes_on_at_its_upgrade() {
+    let world = World::new();
+    let trapping = |delivery: Delivery<'_>, host: &mut dyn Host| match delivery {
+        Delivery::Resume { .. } | Delivery::TakeOver { .. } => End::OutOfFuel,
+        _ => escrow::run(delivery, host),
+    };
+    let market = Market::native(&world);
+    world.upgrade(market.hub, "escrow", trapping, ()).unwrap();
+    (0..40).for_each(|id| _ = market.settle(&id.to_string(), 1));
+    world.advance(Duration::from_secs(5));
+    assert_eq!(market.open_holds(0), 40);
+    world.upgrade(market.hub, "escrow", escrow::run, ()).unwrap();
+    world.advance(A_WHILE);
+    assert_eq!(market.balances(), [OPENING - 40, OPENING + 40]);
+    market.assert_nothing_frozen();
+}
+
+#[test]
 fn a_payees_full_disk_uses_up_no_id() {
     let world = World::new();
     let market = Market::native(&world);

@@ -1,14 +1,14 @@
 //! A vat's new code may take over the calls that are open on its old code.
 //!
 //! A call is offered before it resumes, so old code runs only what the new has declined. After an upgrade every call is
-//! also offered in turn, since one may wait for days.
+//! also offered in turn, since one may wait for days. So is one that is kept after a trap, which the upgrade may be meant to cure.
 
 use vatkeep_abi::{Code, Level, Rejection, TAKE_OVER_KEY};
 
 use super::{Cause, Obstacle};
 use crate::{
     Lookup, clipped,
-    state::{CallId, CodeNo, Stage, Suspended, Task, VatId},
+    state::{CallId, CodeNo, Suspended, Task, VatId},
     vats::VatStep,
     waits::Probing,
 };
@@ -43,9 +43,7 @@ impl VatStep<'_> {
     /// Offers this call, if there is one, and queues the next. One whose crank fails is offered again when it resumes.
     pub(super) fn offer_in_turn(&mut self, id: CallId, vat: VatId) -> Result<(), Obstacle> {
         let (code, mut rows, mut next) = (self.vats[vat].row.code, self.limits.slice_rows, None);
-        let is_due = |call: &Suspended| {
-            call.vat == vat && call.code != code && !matches!(call.stage, Stage::Trapped { .. })
-        };
+        let is_due = |call: &Suspended| call.vat == vat && call.code != code;
         let is_offered = self.unless_cold(|step| {
             step.db.suspended.scan(&CallId(id.0 + 1), |id, call| {
                 rows -= 1;
