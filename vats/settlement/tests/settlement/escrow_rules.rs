@@ -197,6 +197,53 @@ fn known_issue_a_restored_escrow_loses_a_refunds_code() {
 }
 
 #[test]
+#[should_panic(expected = "it is unknown")]
+fn known_issue_a_repeat_is_forgotten_if_the_directory_lacks_it() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    market.spare().pay("x", 1);
+    let backup = back_up(&world, &[market.hub]);
+    world.cut(market.hub, market.home);
+    market.pay("x", 1);
+    restore(&world, &backup);
+    world.heal();
+    world.advance(A_WHILE);
+    assert!(market.outcome("x").is_some(), "it is unknown");
+}
+
+#[test]
+#[should_panic(expected = "it is unused again")]
+fn known_issue_a_restore_frees_an_id_that_was_declined_after_its_try_had_failed() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let backup = back_up(&world, &[market.banks[0]]);
+    world.set_disk_full(market.banks[1], true);
+    world.cut(market.hub, market.banks[0]);
+    let settling = market.settle("short", 5000);
+    world.run();
+    world.heal();
+    settling.wait().unwrap_err();
+    let state = || market.ledgers[0].id_state(1, "short").wait().unwrap();
+    let before = state();
+    restore(&world, &backup);
+    assert_eq!(state(), before, "it is unused again");
+}
+
+#[test]
+#[should_panic(expected = "it passes for a first refund")]
+fn known_issue_a_repeat_that_times_out_hides_an_earlier_refund() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let spare = market.spare(escrow::run);
+    market.settle("x", 5000).wait().unwrap();
+    world.cut(spare.hub, market.banks[0]);
+    let repeat = spare.settle("x", 1);
+    world.advance(Duration::from_secs(70));
+    world.heal();
+    assert_eq!(repeat.wait().unwrap().code, Some(Cause::RefundedBefore), "it passes for a first refund");
+}
+
+#[test]
 fn a_connection_that_waited_in_a_backup_undoes_no_later_disconnect() {
     for steps in 0..12 {
         let world = World::new();
