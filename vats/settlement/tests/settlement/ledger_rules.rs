@@ -422,7 +422,7 @@ fn a_pruned_bar_still_stops_its_payment_when_the_clock_is_set_back() {
         world.advance(A_WHILE);
         market.prune_all();
     }
-    world.skew_clock(market.banks[1], -DAY_MS);
+    market.banks.iter().for_each(|bank| world.skew_clock(*bank, -DAY_MS));
     for id in ["x", "y"] {
         assert_eq!(market.code_with_deadline(id, deadline), Some(Cause::Declined));
         restore(&world, &backups);
@@ -443,7 +443,7 @@ fn a_ledger_that_a_fast_clock_has_shut_opens_again_on_its_banks_word() {
         ledger.reopen_deadlines(world.now()).wait().unwrap();
         assert_eq!(market.code_with_deadline(&format!("{round} open"), deadline), None);
     }
-    world.skew_clock(market.banks[1], -DAY_MS);
+    market.banks.iter().for_each(|bank| world.skew_clock(*bank, -DAY_MS));
     restore(&world, &backups);
     assert_eq!(market.code_with_deadline("restored", deadline), None);
     assert_eq!(market.code_with_deadline("passed", before), Some(Cause::Declined));
