@@ -41,7 +41,7 @@ pub struct Seat {
     pub has_lapsed_grant: bool,
     /// The keys of its latest admission, from which all others descend.
     pub(crate) roots: Vec<PublicKey>,
-    pub(crate) generation: u32,
+    pub generation: u32,
     pub(crate) version: u32,
     pub(crate) suspensions: BTreeSet<Digest>,
     /// Each key and one that it has rightly added.

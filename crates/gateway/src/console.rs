@@ -149,7 +149,11 @@ impl Console {
         let outcome = if matches!(line.op, Op::Ping | Op::Cancel) {
             Outcome::of(Ok(Reply::Done), Asked::Change)
         } else {
-            let is_old = self.0.shared.restored.follows(line.age_ms, crate::restored::AgedTo::Sending);
+            let is_old = self
+                .0
+                .shared
+                .restored
+                .follows(line.age_ms, crate::restored::AgedTo::Sending(std::time::Instant::now()));
             let request = requests::of_line(requests::target_of(&line)?, &line, is_old)?;
             Outcome {
                 asked: Asked::by(&request),

@@ -217,6 +217,7 @@ impl Http {
         staged: &Notify,
     ) -> Result<Outcome, Error> {
         let shared = &self.place.context.shared;
+        let arrived = std::time::Instant::now();
         // The body comes first: closing a socket with unread bytes resets it, and the refusal would be lost.
         let (body, room) = self.read_body(head, target, body).await?;
         let (_, method) = split_path(head).ok_or_else(no_route)?;
@@ -234,7 +235,13 @@ impl Http {
                 let method = percent_encoding::percent_decode_str(method).decode_utf8();
                 let method = method.map_err(|_| bad("the method's name is not UTF-8"))?;
                 let args = str::from_utf8(&body).map_err(|_| bad("the body is not UTF-8"))?;
-                requests::call(target, &method, args, key, shared.restored.follows(age_ms, AgedTo::Sending))?
+                requests::call(
+                    target,
+                    &method,
+                    args,
+                    key,
+                    shared.restored.follows(age_ms, AgedTo::Sending(arrived)),
+                )?
             }
             (&Method::GET | &Method::HEAD, None) => requests::look_up(target, key, wait.is_some())?,
             (&Method::PUT, None) => Request::Pin(target),

@@ -165,6 +165,8 @@ impl Gateway {
         let listener = TcpListener::from_std(self.listener).expect("the runtime has I/O enabled");
         let admin = self.admin.listen();
         let mut connections = JoinSet::new();
+        let watched = context.shared.clone();
+        connections.spawn(async move { watched.restored.watch_for_stalls().await });
         let mut turns = 0;
         let route = |client: IpAddr, own: SocketAddr| {
             let http = Http {

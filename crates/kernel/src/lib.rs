@@ -47,6 +47,7 @@ use crate::{
 pub use api::*;
 pub use boot::Recovery;
 pub use clients::Traffic;
+pub use clients::revival::Standing;
 pub use clock::MachineTime;
 pub use history::History;
 pub use limits::Limits;

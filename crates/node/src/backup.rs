@@ -48,6 +48,15 @@ fn own_recipients(
     history: Option<&History>,
 ) -> Result<Vec<Recipient>> {
     ensure!(!history.is_some_and(History::has_unsaved_key), UNSAVED_KEY);
+    present_recipients(dir, key, own_keys, history)
+}
+
+fn present_recipients(
+    dir: &Dir,
+    key: &Key,
+    own_keys: &[PublicKey],
+    history: Option<&History>,
+) -> Result<Vec<Recipient>> {
     let mut copies = dir.recipients_of_copies()?;
     copies.retain(|(key, ..)| own_keys.contains(key) && !history.is_some_and(|it| it.is_replaced(*key)));
     let copies = copies.into_iter().map(|(_, recipient, _)| recipient);
@@ -105,6 +114,21 @@ impl Shared {
                 noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
             }
         });
+    }
+
+    /// Seals a secret as it would a backup, unless this kernel has only ever had one key. This blocks.
+    pub fn seal_for_later_keys(&self, key: &Key, own_keys: &[PublicKey], secret: &[u8]) -> Option<Vec<u8>> {
+        let history = self.roster.history();
+        let recipients = present_recipients(&self.dir, key, own_keys, Some(&history));
+        let (recipients, mut sealed) =
+            (recipients.unwrap_or_else(|_| vec![keys::recipient(key)]), Vec::new());
+        let has_earlier_key =
+            history.has_changed_key() || !self.dir.earlier_identities().is_ok_and(|it| it.is_empty());
+        has_earlier_key.then(|| {
+            keys::seal(&recipients, &mut sealed, |to| Ok(to.write_all(secret).map(|()| 0)?))
+                .expect("a vector takes all");
+            sealed
+        })
     }
 
     /// This blocks.

@@ -46,8 +46,8 @@ pub(crate) enum KernelInput {
     /// Other copies have added to `urls.revoked` since a restored store booted.
     Recall(Box<crate::revocations::Memory>, oneshot::Sender<()>),
     /// See [`vatkeep_kernel::UrlNews::wants_deeds`].
-    Deeds(Vec<Vec<u8>>),
-    /// More of `urls.revoked` is durable, so the gate may open.
+    Deeds(Box<crate::revocations::Deeds>),
+    /// More of `urls.revoked` is durable, so its records may be written.
     Listed,
     /// The socket may be readable or writable.
     Ready(ConnId),

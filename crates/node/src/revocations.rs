@@ -3,10 +3,14 @@
 //! The leader sends each line to the followers in reach. Each copy also reads what the others have added, and so gets those that it missed.
 
 mod coverage;
+mod meeting;
 mod recall;
+mod sealing;
+#[cfg(test)]
+mod seeded;
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs::File,
     io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
     ops::Range,
@@ -33,7 +37,7 @@ use vatkeep_kernel::{
 };
 
 use self::coverage::{Coverage, list_id, whole_list_id};
-pub(crate) use self::recall::Memory;
+pub(crate) use self::recall::{Deeds, Memory};
 use crate::{
     Dir, files,
     mailbox::KernelInput,
@@ -49,6 +53,8 @@ const RETRY_EVERY: Duration = Duration::from_millis(500);
 const PART_BYTES: usize = 8 << 20;
 
 /// Each is true by itself, so they may be merged in any order. One that a crash has torn is no JSON.
+///
+/// Earlier releases read these too. They pass over a new kind of line or a new field, and any other change loses the line.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Line {
@@ -61,8 +67,12 @@ enum Line {
     /// See [`vatkeep_kernel::admin::KEPT`].
     Kept(Vec<UrlId>),
     Pinned(Vec<UrlId>),
-    /// In hex, after the boot that listed it. See [`Kernel::recall_deeds`].
-    Deed(u64, String),
+    /// In hex. See [`Kernel::recall_deeds`].
+    Deed(String),
+    /// The same, [sealed again](sealing) under the key with this number.
+    Sealed(u64, String),
+    /// In hex, sealed as a backup is.
+    Key(u64, String),
     /// See [`Kernel::recall_doubts_of_sketches`].
     Doubt(u64),
     /// An operator's key, and which change to it lowered its role.
@@ -88,23 +98,31 @@ enum Line {
     Unheard(u64),
     /// The store has since been told of what they all list.
     Heard(u64),
+    /// Once it had read them, this boot lacked only the lists of these.
+    Lacked(u64, Vec<u64>),
     /// This boot confirms nothing that the file with this ID lacks. A restored store `settles` the boots whose lists it
     /// could not read, by suspending its URLs.
     Led {
         boot: u64,
         list: Option<String>,
         settles: Vec<u64>,
-        /// The store's boot before this one.
+        /// The store's boot before this one. An early 0.8 does not say.
         previous: Option<u64>,
     },
-    /// These boots have no [`Line::Led`], and had ended when this one began. Without this line, it knows what its previous one did.
+    /// The IDs of the files of this boot's copies, as far as it has asked. Its highest `turn` counts.
+    Beside {
+        boot: u64,
+        turn: u64,
+        lists: BTreeMap<u64, Option<String>>,
+    },
+    /// This boot has served. These had ended when it began, as had its previous one, and all that had before that.
     After {
         boot: u64,
         ended: BTreeSet<u64>,
     },
     /// These boots may have confirmed what their file could not take.
     Holed(Vec<u64>),
-    /// A process of one of several copies keeps the file with this ID. It may lead while any other copy is away.
+    /// A process of one of several copies keeps the file with this ID. An early 0.8 has this in place of [`Line::Beside`].
     KeptBy {
         process: u64,
         list: String,
@@ -123,8 +141,11 @@ pub(crate) struct Revocations {
     /// See [`UrlNews::wants_deeds`].
     is_offer_due: AtomicBool,
     census: Mutex<Option<AbortHandle>>,
-    /// The running kernel's boot, and its store's earlier ones.
-    boots: Mutex<(u64, Vec<u64>)>,
+    /// The running kernel's earlier boots.
+    history: Mutex<Vec<u64>>,
+    /// A process of another copy has begun, perhaps on another disk.
+    is_meeting_due: AtomicBool,
+    seal: Mutex<Option<sealing::Seal>>,
 }
 
 impl Revocations {
@@ -162,14 +183,9 @@ fn length(dir: &Dir) -> usize {
     dir.path().join(FILE).metadata().map_or(0, |it| it.len() as usize)
 }
 
-fn for_each(dir: &Dir, take: impl FnMut(Line)) -> Result<()> {
-    for_each_within(dir, usize::MAX, take)
-}
-
-fn for_each_within(dir: &Dir, bytes: usize, mut take: impl FnMut(Line)) -> Result<()> {
+fn for_each(dir: &Dir, mut take: impl FnMut(Line)) -> Result<()> {
     for line in read(dir, 0)? {
-        let (line, end) = line?;
-        serde_json::from_slice(&line).into_iter().filter(|_| end <= bytes).for_each(&mut take);
+        serde_json::from_slice(&line?.0).into_iter().for_each(&mut take);
     }
     Ok(())
 }
@@ -248,7 +264,7 @@ impl Dir {
 }
 
 impl Shared {
-    /// At this copy, and at each follower that is in reach, beside the sync of their record.
+    /// At this copy, before their record is written, and at each follower that is in reach.
     pub fn spread_revocations(self: &Arc<Self>, news: UrlNews) {
         let UrlNews {
             revoked,
@@ -267,14 +283,13 @@ impl Shared {
         if wants_deeds && !self.office.revocations.is_offer_due.swap(true, SeqCst) {
             self.side.spawn(self.clone().offer_deeds());
         }
-        let boot = || lock(&self.office.revocations.boots).0;
         let any = |urls: Vec<UrlId>| Some(urls).filter(|urls| !urls.is_empty());
         self.spread(
             shown
                 .into_iter()
                 .map(|(to, urls)| Line::Shown(to, urls))
                 .chain(any(pinned).map(Line::Pinned))
-                .chain(deeds.into_iter().map(|deed| Line::Deed(boot(), hex::encode(deed))))
+                .chain(self.lines_of_deeds(deeds))
                 .chain(doubts.into_iter().map(Line::Doubt))
                 .chain(any(revoked).map(Line::Revoked))
                 .chain(any(ended).map(Line::Ended))
@@ -318,7 +333,13 @@ impl Shared {
                 revocations.asked()
             };
             let all = lines.clone();
-            let written = self.with_dir(move |dir| append(dir, &all)).await;
+            let (mailbox, mut written) = (self.mailbox.clone(), Ok(()));
+            // The log waits for this, so a leader whose disk hangs here must count as stuck.
+            let write = move |dir: &Dir| {
+                mailbox.while_reading(|| written = append(dir, &all));
+                written
+            };
+            let written = self.with_dir(write).await;
             if written.is_ok() || self.with_dir(Dir::mark_unlisted).await.is_ok() {
                 revocations.saved.store(asked, SeqCst);
                 self.mailbox.tell(KernelInput::Listed);
@@ -356,6 +377,7 @@ impl Shared {
             let AdminAnswer::Line(text) = answer? else { return None };
             let is_last = text.len() <= PART_BYTES;
             offset += text.len();
+            self.office.revocations.is_meeting_due.fetch_or(text.contains(r#"{"kept_by":"#), SeqCst);
             self.with_dir(move |dir| merge(dir, &text)).await.ok()?;
             if is_last {
                 lock(&self.office.revocations.offsets).insert(copy, offset);
@@ -379,31 +401,31 @@ impl Shared {
     /// `settles` is what [`Self::recall_revocations`] gave, if the store was restored.
     pub fn list_earlier_revocations(self: &Arc<Self>, kernel: &Kernel, settles: Vec<u64>) {
         let (shared, (boot, ends)) = (self.clone(), kernel.branches());
-        let (history, bytes) = (Vec::from_iter(ends.iter().map(|&(its, _)| its)), length(&self.dir));
-        self.spread([Line::Led {
-            boot,
-            list: list_id(&self.dir).ok(),
-            settles,
-            previous: history.last().copied(),
-        }]);
-        *lock(&self.office.revocations.boots) = (boot, history.clone());
-        // A line that comes later may be of a later boot.
-        let list_ended = move |dir: &Dir| match Coverage::read_within(dir, bytes)?.newly_ended(&history) {
-            Some(ended) => append(dir, encode([Line::After { boot, ended }]).as_bytes()),
-            None => Ok(()),
-        };
-        let census = self.side.spawn(async move {
-            while shared.with_dir(list_ended.clone()).await.is_err() {
-                sleep(RETRY_EVERY).await;
-            }
+        let history = Vec::from_iter(ends.iter().map(|&(its, _)| its));
+        let (list, previous) = (list_id(&self.dir).ok(), history.last().copied());
+        let lists = self.unmet_copies(list.clone());
+        self.spread([
+            Line::Led { boot, list, settles, previous },
+            Line::Beside { boot, turn: 0, lists: lists.clone() },
+        ]);
+        // Each boot's own lines have all that it needs.
+        lock(&self.office.revocations.seal).take();
+        *lock(&self.office.revocations.history) = history.clone();
+        let (first, second) = (shared.clone(), shared.clone());
+        let census = async move {
             while !shared.is_serving() || shared.take_census(boot, ends.clone()).await.is_err() {
                 sleep(RETRY_EVERY).await;
             }
             while shared.is_serving() && shared.hear_the_other_copies(boot, &ends).await.is_err() {
                 sleep(RETRY_EVERY).await;
             }
-        });
-        lock(&self.office.revocations.census).replace(census.abort_handle()).inspect(AbortHandle::abort);
+        };
+        let all = async move {
+            tokio::join!(first.list_ended(boot, history), second.meet_copies(boot, lists), census)
+        };
+        lock(&self.office.revocations.census)
+            .replace(self.side.spawn(all).abort_handle())
+            .inspect(AbortHandle::abort);
     }
 
     async fn take_census(self: &Arc<Self>, boot: u64, ends: Vec<(u64, u64)>) -> Result<()> {

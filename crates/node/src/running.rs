@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 
 use tokio::sync::oneshot;
-use vatkeep_engine::{Action, Engine, Side};
+use vatkeep_engine::{Action, Engine, Handover, Record, Side};
 use vatkeep_gateway::{Input as ClientInput, Port};
 use vatkeep_kernel::{
     Reply, Request, RequestId, StreamId,
@@ -62,8 +62,9 @@ pub(crate) struct Running {
     archiving: Archiving,
     /// The last durable record, while the gate waits for the archive.
     withheld: Option<u64>,
-    /// Durable records that wait for `urls.revoked`, each with the lines that had been asked for by then.
-    unlisted: VecDeque<(u64, u64)>,
+    /// Records that wait for `urls.revoked`, each with the lines that had been asked for by then. If the store had what the
+    /// list lacks, a repeat after a crash would be confirmed and never listed.
+    unlisted: VecDeque<(Record, Handover, u64)>,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
     /// Input that just misses a batch waits for a whole sync more. So a busy kernel that has run out of work looks at its
@@ -132,7 +133,7 @@ impl Running {
                 memory.tell(engine.kernel_mut());
                 let _stopping = done.send(());
             }
-            KernelInput::Deeds(deeds) => engine.kernel_mut().recall_deeds(&deeds, None),
+            KernelInput::Deeds(deeds) => deeds.offer(engine.kernel_mut(), None),
             KernelInput::Listed => {}
             KernelInput::Ready(conn) => self.sockets.poll(engine, conn),
             KernelInput::Pumped(conn) => self.sockets.take(engine, conn),
@@ -215,19 +216,22 @@ impl Running {
         self.open_gate()
     }
 
-    /// The last record that is durable, and whose revocations and pins no restore could take back.
-    fn take_listed(&mut self) -> Option<u64> {
-        let revocations = &self.shared.office.revocations;
-        self.unlisted.extend(self.log.take_durable().map(|number| (number, revocations.asked())));
-        let mut listed = None;
-        while let Some((number, _)) = self.unlisted.pop_front_if(|(_, asked)| revocations.has_saved(*asked)) {
-            listed = Some(number);
+    /// Gives the log the records that are due, once no restore could take back their revocations and pins.
+    fn append_listed(&mut self, may_block: bool) {
+        self.shared.spread_revocations(self.engine.kernel().take_url_news());
+        let (revocations, may_block) =
+            (&self.shared.office.revocations, may_block && self.unlisted.is_empty());
+        self.engine
+            .append_due(|record, handover| self.unlisted.push_back((record, handover, revocations.asked())));
+        let mut next = || self.unlisted.pop_front_if(|(.., asked)| revocations.has_saved(*asked));
+        while let Some((mut record, handover, _)) = next() {
+            self.archiving.mark(&self.shared, &mut record.bytes);
+            self.log.append(record, handover, may_block);
         }
-        listed
     }
 
     fn open_gate(&mut self) -> Result<()> {
-        let Some(number) = self.take_listed().or(self.withheld.take()) else { return Ok(()) };
+        let Some(number) = self.log.take_durable().or(self.withheld.take()) else { return Ok(()) };
         if let Some(Unnoted { incarnation, was_pending }) = self.unnoted.take() {
             self.log.set_incarnation(incarnation.0);
             if was_pending {
@@ -265,12 +269,7 @@ impl Running {
         if self.port.set_level(self.engine.kernel().door_level()) {
             self.engine.kernel_mut().note_refusals();
         }
-        self.shared.spread_revocations(self.engine.kernel().take_url_news());
-        let may_block = may_work && self.may_block();
-        self.engine.append_due(|mut record, handover| {
-            self.archiving.mark(&self.shared, &mut record.bytes);
-            self.log.append(record, handover, may_block)
-        });
+        self.append_listed(may_work && self.may_block());
         self.archiving.review(&self.shared, &self.engine);
         if self.engine.has_mustered() {
             self.log.note_mustered();

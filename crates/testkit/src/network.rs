@@ -44,6 +44,8 @@ struct Member {
     /// What outlasts its disk, as `urls.revoked` does: the deeds of pinned URLs, their doubts, and the URLs that were revoked.
     deeds: Vec<Vec<u8>>,
     doubts: Vec<u64>,
+    /// The boots that lacked only the lists of release 0.7.
+    restores_of_0_7: Vec<u64>,
     revoked: BTreeSet<UrlId>,
 }
 
@@ -159,6 +161,7 @@ impl Network {
             due: false,
             deeds: Vec::new(),
             doubts: Vec::new(),
+            restores_of_0_7: Vec::new(),
             revoked: BTreeSet::new(),
         });
         for kernel in self.all() {
@@ -193,7 +196,7 @@ impl Network {
             running.greet_every_member();
             if disk.borrow().has_copy_of_0_7 {
                 running.suspend_urls("the backup is of release 0.7");
-                running.narrow_doubt_to_0_7();
+                self.members[kernel.0].restores_of_0_7.push(running.branches().0);
             }
         }
         running.recall_doubts_of_sketches(&self.members[kernel.0].doubts);
@@ -308,10 +311,12 @@ impl Network {
     }
 
     fn offer_deeds(&mut self, kernel: Kernel, is_boot: bool) {
-        let Member { deeds, revoked, .. } = &self.members[kernel.0];
+        let Member { deeds, revoked, restores_of_0_7, .. } = &self.members[kernel.0];
         if !deeds.is_empty() {
             let (deeds, revoked) = (deeds.clone(), revoked.clone());
-            self.input(kernel).recall_deeds(&deeds, is_boot.then_some(&revoked));
+            let standing =
+                vatkeep_kernel::Standing { excused: restores_of_0_7.clone(), ..Default::default() };
+            self.input(kernel).recall_deeds(&deeds, is_boot.then_some(&revoked), |_| standing.clone());
         }
     }
 

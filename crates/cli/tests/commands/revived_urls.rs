@@ -8,7 +8,7 @@ use vatkeep_local::{Network, Options, Slot};
 use crate::dropped::pays;
 use crate::harness::{At, Workshop, World, eventually};
 use crate::remote::{Person, open_port};
-use crate::revocations::{answer, id, reader, until_listed};
+use crate::revocations::{answer, forget_lines, id, reader, until_listed, until_met};
 
 /// An escrow and its ledger, whose directory is at another kernel. The backup `saved` has nothing that was given out.
 struct Bank {
@@ -263,13 +263,10 @@ impl Bank {
     /// Makes the first boot look like one of release 0.7, and begins another.
     async fn upgrade_from_0_7(&self) {
         until_listed(&self.at, "listed").await;
-        let (own, list) = (self.network.slots()[0], self.at.0.join("urls.revoked"));
+        let own = self.network.slots()[0];
         self.network.kill(own);
         // That release lists a boot, and does not say in which file.
-        let lines = fs::read_to_string(&list).unwrap();
-        assert!(lines.contains(r#"{"listed":"#) && lines.contains(r#"{"led":"#), "{lines}");
-        let kept = lines.split_inclusive('\n').filter(|line| !line.starts_with(r#"{"led":"#));
-        fs::write(&list, String::from_iter(kept)).unwrap();
+        forget_lines(&self.at, |line| !line.starts_with(r#"{"listed":"#));
         self.network.start(own).unwrap();
         self.at.until("status", "incarnation").await;
     }
@@ -307,7 +304,8 @@ async fn a_vat_that_was_deployed_after_the_backup_is_asked_once_it_has_its_key_a
     at.ok(format_args!("call late enrol '{directory}'")).await;
     let (reader, key) = (bank.pinned("late reader").await, at.call("late recovery_key").await);
     bank.restore("saved").await;
-    bank.assert_ended(&reader, "UnknownUrl").await;
+    let told = answer(at, &reader).await;
+    assert!(told.contains("will work again once its vat has recovered"), "{told}");
     assert!(bank.lost().await.contains(&id(&reader)));
     at.ok("vat deploy late example:ledger").await;
     at.ok(format_args!("call late enrol '{directory}' '{key}'")).await;
@@ -315,8 +313,8 @@ async fn a_vat_that_was_deployed_after_the_backup_is_asked_once_it_has_its_key_a
     assert_eq!(bank.lost().await, [id(&root)]);
 }
 
-#[tokio::test]
-async fn a_copy_whose_list_is_read_late_only_delays_it() {
+/// A ledger at a kernel of three copies, and the one that leads.
+async fn ledger_with_copies() -> (Network, Slot, At) {
     let network = Network::create(Options { kernels: 2, copies: 3, ..World::options() }).unwrap();
     network.start_all().await.unwrap();
     let (first, other) = (network.ready(0).await.unwrap(), At(network.dir(network.ready(1).await.unwrap())));
@@ -326,6 +324,86 @@ async fn a_copy_whose_list_is_read_late_only_delays_it() {
     at.ok("vat deploy ledger example:ledger").await;
     at.ok(format_args!("call ledger enrol '{}'", other.call("directory address").await)).await;
     at.ok("backup saved").await;
+    until_met(&at, &[1, 2].map(|nth| At(network.dir(Slot { kernel: 0, copy: (first.copy + nth) % 3 }))))
+        .await;
+    (network, first, at)
+}
+
+#[tokio::test]
+async fn a_machine_that_was_replaced_before_the_pin_takes_nothing_with_it() {
+    let (network, first, at) = ledger_with_copies().await;
+    let copy = |nth| Slot { kernel: 0, copy: (first.copy + nth) % 3 };
+    let replaced = At(network.dir(copy(1)));
+    network.wipe(copy(1)).unwrap();
+    fs::rename(replaced.0.join("urls.revoked"), replaced.0.join("old")).unwrap();
+    network.start(copy(1)).unwrap();
+    at.ok("copies status --wait").await;
+    until_listed(&replaced, "kept_by").await;
+    until_met(&At(network.dir(network.ready(0).await.unwrap())), &[replaced]).await;
+    let url = reader(&at, "ledger").await;
+    at.ok(format_args!("url pin {url}")).await;
+
+    (0..3).for_each(|nth| network.wipe(copy(nth)).unwrap());
+    at.ok("restore saved --new-incarnation --yes").await;
+    (0..3).for_each(|nth| network.start(copy(nth)).unwrap());
+    // A copy that is slow to start suspends them.
+    at.until("status", "incarnation").await;
+    at.ok("url keep --yes").await;
+    at.until(format_args!("call {url} summary"), "accounts").await;
+}
+
+#[tokio::test]
+async fn a_move_before_the_pin_takes_nothing_with_it() {
+    let bank = Bank::new().await;
+    let (own, earlier) = (bank.network.slots()[0], bank.teller(1).await);
+    bank.network.kill(own);
+    let (list, copy) = (bank.at.0.join("urls.revoked"), bank.at.0.join("copy"));
+    fs::copy(&list, &copy).and_then(|_| fs::rename(&copy, &list)).unwrap();
+    bank.network.start(own).unwrap();
+    bank.at.until("status", "incarnation").await;
+    let later = bank.teller(1).await;
+    bank.restore("saved").await;
+    bank.at.ok("url keep --yes").await;
+    eventually("it paid", async || pays(&bank.at, &later).await).await;
+    bank.assert_ended(&earlier, "UnknownUrl").await;
+}
+
+#[tokio::test]
+async fn more_come_back_than_fit_in_their_vats_queue() {
+    let (bank, mut readers) = (Bank::new().await, Vec::new());
+    for _ in 0..40 {
+        readers.push(bank.pinned("ledger reader").await);
+    }
+    crate::remote::configure(&bank.at, |config| config.limits.vat_queue_entries = 16);
+    bank.recover("saved").await;
+    for url in readers {
+        assert_eq!(answer(&bank.at, &url).await, "served");
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_key_and_its_backup_give_no_url_that_was_pinned_under_a_later_one() {
+    let bank = Bank::new().await;
+    let (at, other, own) = (&bank.at, At(bank.network.dir(1)), bank.network.slots()[0]);
+    let (key, backup_keys) = (at.0.join("key.pem"), at.0.join("backup.keys"));
+    let (earlier_key, earlier) = (fs::read(&key).unwrap(), bank.pinned("ledger reader").await);
+    let name = vatkeep_node::Dir::new(&at.0).config().unwrap().id;
+    other.ok(format_args!("member set {name} --add-key {}", at.ok("key prepare").await)).await;
+    at.ok("key switch --yes").await;
+    let later = bank.pinned("ledger reader").await;
+    bank.recover("saved").await;
+    assert_eq!([answer(at, &earlier).await, answer(at, &later).await], ["served"; 2]);
+
+    bank.network.kill(own);
+    fs::write(&key, earlier_key).and_then(|()| fs::remove_file(&backup_keys)).unwrap();
+    bank.restore("saved").await;
+    let known = at.rows("url list").await;
+    assert_eq!([&earlier, &later].map(|url| known.iter().any(|row| row["id"] == id(url))), [true, false]);
+}
+
+#[tokio::test]
+async fn a_copy_whose_list_is_read_late_only_delays_it() {
+    let (network, first, at) = ledger_with_copies().await;
     let url = reader(&at, "ledger").await;
     at.ok(format_args!("url pin {url}")).await;
 

@@ -52,6 +52,25 @@ pub async fn until_listed(at: &At, text: &str) {
     eventually_within(20, async || fs::read_to_string(&list).is_ok_and(|it| it.contains(text))).await;
 }
 
+/// The file stays the same one.
+pub fn forget_lines(at: &At, is_lost: impl Fn(&str) -> bool) {
+    let list = at.0.join("urls.revoked");
+    let lines = fs::read_to_string(&list).unwrap();
+    fs::write(&list, Vec::from_iter(lines.lines().filter(|line| !is_lost(line))).join("\n")).unwrap();
+}
+
+/// Until the leader has listed these copies' lists, as they are now.
+pub async fn until_met(leader: &At, copies: &[At]) {
+    for copy in copies {
+        let file = std::os::unix::fs::MetadataExt::ino(&copy.0.join("urls.revoked").metadata().unwrap());
+        let is_met = |line: &str| {
+            line.contains("beside") && line.contains(&format!(r#""{file}."#)) && !line.contains("null")
+        };
+        let list = leader.0.join("urls.revoked");
+        eventually_within(30, async || fs::read_to_string(&list).unwrap().lines().any(is_met)).await;
+    }
+}
+
 /// What one try of a client is told, at this copy.
 pub async fn answer(at: &At, url: &str) -> String {
     let address = vatkeep_node::Dir::new(&at.0).config().unwrap().client_listen;
@@ -130,6 +149,27 @@ async fn a_revocation_is_not_confirmed_until_a_restore_would_know_of_it() {
 }
 
 #[tokio::test]
+async fn a_revocation_that_a_crash_kept_off_the_list_is_listed_by_its_repeat() {
+    let mut shop = Workshop::new();
+    let (network, at, _) = create(&mut shop).await;
+    let revoked = reader(&at, "ledger").await;
+    at.ok("backup saved").await;
+    until_listed(&at, "listed").await;
+    // A write to a pipe that no one reads hangs.
+    let (list, aside) = (at.0.join("urls.revoked"), at.0.join("aside"));
+    fs::rename(&list, &aside).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &list, rustix::fs::Mode::RWXU).unwrap();
+    assert_ne!(at.run(format_args!("url revoke {revoked} --yes --timeout 2")).await.code, Some(0));
+    network.kill(network.slots()[0]);
+    fs::rename(&aside, &list).unwrap();
+    network.start_all().await.unwrap();
+    at.run(format_args!("url revoke {revoked} --yes")).await;
+    assert!(answer(&at, &revoked).await.contains("UrlRevoked"));
+    restore(&network, &at, "saved").await;
+    assert!(answer(&at, &revoked).await.contains("UrlRevoked"), "the revoked URL works");
+}
+
+#[tokio::test]
 #[should_panic = "the revoked URL works"]
 async fn known_issue_a_list_that_goes_back_in_its_own_file_looks_whole() {
     let mut shop = Workshop::new();
@@ -196,14 +236,15 @@ async fn a_restore_suspends_urls_if_the_copies_that_went_on_without_it_have_lost
     at.ok("copies status --wait").await;
     let root = at.ok("vat deploy ledger example:ledger").await;
     at.ok("backup saved").await;
-    let list = at.0.join("urls.revoked");
-    let names_each_copy = || fs::read_to_string(&list).unwrap().matches("kept_by").count() == 3;
-    eventually_within(20, async || names_each_copy()).await;
     network.kill(first);
     let second = At(network.dir(network.ready(0).await.unwrap()));
     second.ok(format_args!("url revoke {} --yes", id(&root))).await;
 
     lose_and_restore(&network, &at, "saved --new-incarnation").await;
+    // As if it had gone before it had heard of the others' lists, however slow this machine is.
+    forget_lines(&at, |line| {
+        line.contains("kept_by") || line.contains("beside") && !line.contains(r#""turn":0"#)
+    });
     others.iter().for_each(|slot| fs::remove_file(network.dir(*slot).join("urls.revoked")).unwrap());
     network.start_all().await.unwrap();
     assert_suspended(&At(network.dir(network.ready(0).await.unwrap())), &root).await;
@@ -215,6 +256,7 @@ async fn restore_at_a_copy_that_was_away(serves_in_a_pair: bool) {
     let root = first.ok("vat deploy ledger example:ledger").await;
     let backup = format!("{:?}", network.root().join("saved"));
     first.ok(format_args!("backup {backup}")).await;
+    until_met(&first, std::slice::from_ref(&at)).await;
     network.kill(away);
     first.ok(format_args!("url revoke {root} --yes")).await;
     until_listed(&first, "revoked").await;
@@ -496,7 +538,6 @@ async fn known_issue_a_member_keeps_what_a_withdrawn_operator_shared_with_it() {
 }
 
 #[tokio::test]
-#[should_panic = "the member can use it"]
-async fn known_issue_a_restore_with_no_list_lets_members_import_a_reference_that_was_closed() {
+async fn a_restore_with_no_list_lets_no_member_import_a_reference_that_may_have_been_closed() {
     assert!(!is_share_usable(false).await, "the member can use it");
 }

@@ -82,6 +82,10 @@ impl ClientPart {
         (self.clients.are_urls_suspended, self.clients.doubts) = (is_suspended, doubts);
     }
 
+    pub fn set_prospects(&mut self, prospects: revival::Prospects) {
+        self.clients.prospects = prospects;
+    }
+
     pub fn set_doubts_of_sketches(&mut self, doubts: Vec<u64>) {
         self.clients.doubts_of_sketches = doubts;
     }
@@ -140,6 +144,9 @@ pub(crate) struct Clients {
     doubts_of_sketches: Vec<u64>,
     /// See [`crate::Kernel::draw_earlier_deeds`].
     pub has_drawn_deeds: std::cell::Cell<bool>,
+    /// See [`crate::Kernel::ask_revivers`].
+    pub questions: std::cell::RefCell<crate::operate::Questions>,
+    prospects: revival::Prospects,
 
     filling: keys::Filling,
     pins: keys::Pins,

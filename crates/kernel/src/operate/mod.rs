@@ -12,6 +12,7 @@ mod old_code;
 mod rebuild;
 mod record;
 mod references;
+mod revival;
 mod routine;
 
 mod status;
@@ -24,6 +25,7 @@ pub(crate) use audit::{AuditStep, Audits};
 pub use closing::{Closing, ReferenceId};
 pub(crate) use old_code::STOPPED_ADVICE;
 pub(crate) use record::{Deed, describe_arguments, describe_call};
+pub(crate) use revival::Questions;
 pub(crate) use routine::Routines;
 use std::rc::Rc;
 pub use suspension::URLS_SUSPENDED;

@@ -2,8 +2,13 @@
 //!
 //! Clients are refused, and no lease ends, until an operator keeps the URLs. Operators' own requests are served, since
 //! whoever may make them may also do that. The suspension is a row, so it outlasts restarts, failovers and backups.
+//!
+//! Peers are served, but none can newly import what a named operator had shared, since a withdrawal may have closed that.
+
+use std::collections::BTreeSet;
 
 use super::Operator;
+use crate::admin::SHARED;
 
 /// Where the roster's table has a row for as long as it lasts.
 const SUSPENDED: u8 = 4;
@@ -24,6 +29,18 @@ impl Operator {
     pub(super) fn begin_suspension(&mut self, boot: u64) {
         self.db.roster.put(SUSPENDED, Vec::new().into());
         self.change_doubts(|doubts| doubts.push(boot));
+    }
+
+    /// The objects that named operators have shared. It reads the whole record, and may wait for the disk.
+    pub(super) fn shared_by_named(&mut self) -> BTreeSet<u64> {
+        let mut objects = BTreeSet::new();
+        self.db.actions.scan(&0, |_, action| {
+            // Anyone else that the record names has a space.
+            let shared = action.what.strip_prefix(SHARED).filter(|_| !action.by.contains(' '));
+            objects.extend(shared.and_then(|rest| rest.split(' ').next()?.parse::<u64>().ok()));
+            true
+        });
+        objects
     }
 
     fn numbers(&mut self, key: u8) -> Vec<u64> {

@@ -8,15 +8,13 @@ use std::{
 use vatkeep_wire::Token;
 
 use super::{Closing, Deed, ReferenceId, listings::MAX_PAGE_ROWS, refuse, survey::Survey};
-use crate::waits::Probing;
 use crate::{
     admin::{
         AdminError, CLOSED_LOST, ENDED, ENDED_SOURCES, KEPT, Page, Paging, SETTLED, SHOWN, UrlId, UrlInfo,
     },
-    clients::{ClientStep, revival::DOUBT_OF_0_7, sketches::Doubt},
+    clients::sketches::Doubt,
     history::Past,
     state::{Kind, Slot, Url},
-    vats::VatStep,
 };
 
 const IDS_IN_A_LINE: usize = 32;
@@ -71,7 +69,15 @@ impl crate::Kernel {
     }
 
     pub(crate) fn load_suspension(&mut self) {
-        self.clients.set_suspended(self.operator.has_suspended_urls(), self.operator.doubts());
+        let is_suspended = self.operator.has_suspended_urls();
+        if is_suspended != self.clients.are_urls_suspended {
+            self.peers.set_may_be_closed(if is_suspended {
+                self.operator.shared_by_named()
+            } else {
+                BTreeSet::new()
+            });
+        }
+        self.clients.set_suspended(is_suspended, self.operator.doubts());
         self.clients.set_doubts_of_sketches(self.operator.doubts_of_sketches());
     }
 
@@ -93,75 +99,6 @@ impl crate::Kernel {
     pub fn clear_doubt(&mut self, boot: u64) {
         self.operator.change_doubts(|doubts| doubts.retain(|doubt| *doubt != boot));
         self.load_suspension();
-    }
-
-    /// This boot has suspended them for want of no list but those of release 0.7.
-    pub fn narrow_doubt_to_0_7(&mut self) {
-        self.operator.change_doubts(|doubts| doubts.push(DOUBT_OF_0_7));
-        self.clear_doubt(self.branches().0);
-    }
-
-    pub(crate) fn offer_lost_urls(&mut self) {
-        self.clients.url_news.borrow_mut().wants_deeds |= self.operator.lost_urls().count > 0;
-    }
-
-    /// Asks each vat, once it can give URLs again, for the deeds of those that were pinned before. Until then,
-    /// it sketches those of a shipped vat. It waits for the disk only if there is such a vat.
-    #[cold]
-    pub(crate) fn draw_earlier_deeds(&mut self) {
-        let mut due = Vec::new();
-        let find_due = |kernel: &mut Self| {
-            for (name, vat) in kernel.vats.by_name.clone() {
-                let only_sketches = kernel.operator.shipped_by_0_7.contains(&vat);
-                if (only_sketches || VatStep::of(kernel).reviver(&name).is_some())
-                    && !ClientStep::of(kernel).has_drawn(vat, only_sketches)
-                {
-                    due.push((vat, only_sketches));
-                }
-            }
-        };
-        if !ClientStep::of(self).can_draw_deeds() || !self.prefetch(find_due) {
-            return;
-        }
-        self.clients.has_drawn_deeds.set(true);
-        if due.is_empty() {
-            return;
-        }
-        due.into_iter().for_each(|(vat, only_sketches)| ClientStep::of(self).note_drawn(vat, only_sketches));
-        let mut pinned = Vec::new();
-        self.survey().scan_urls(false, Token::default(), |token, url| {
-            pinned.extend((url.target.is_some() && url.lease.is_none()).then_some(token));
-            true
-        });
-        for token in pinned {
-            self.with_clients(|clients| clients.draw_deed(token));
-            self.finish_step();
-        }
-    }
-
-    /// Asks the vats for the objects of those that the store lacks, unless they are `taken_back`. With `None` it only asks again
-    /// for those that it has been told of. It may wait for the disk.
-    pub fn recall_deeds(&mut self, deeds: &[Vec<u8>], taken_back: Option<&BTreeSet<UrlId>>) {
-        let mut all = Vec::from_iter(deeds.iter().filter_map(|sealed| ClientStep::of(self).unseal(sealed)));
-        let mut asked = 0;
-        // A URL's deed replaces its sketch.
-        all.sort_by_key(|pinned| pinned.is_sketch());
-        for pinned in all {
-            let is_taken_back = taken_back.is_some_and(|ids| ids.contains(&UrlId::of(pinned.token)));
-            if taken_back.is_some() {
-                self.with_clients(|clients| clients.recall_deed(&pinned, is_taken_back));
-            }
-            if !is_taken_back
-                && let Some((vat, reviver)) = VatStep::of(self).reviver(&pinned.vat)
-                && self.with_clients(|clients| clients.begin_revival(pinned, vat, reviver))
-            {
-                self.finish_step();
-                asked += 1;
-            }
-        }
-        if asked > 0 {
-            self.record_action(format!("ask vats for the pinned URLs that a restore has lost: {asked}"));
-        }
     }
 
     /// For a store that may be from before these were pinned. Any that it lacks is lost, unless it is `taken_back`.
@@ -284,7 +221,7 @@ impl crate::Kernel {
 
 impl Survey<'_> {
     /// Those that have a row, or else those that have keys, whether or not they have lapsed.
-    fn scan_urls(&mut self, keyed: bool, first: Token, mut take: impl FnMut(Token, Url) -> bool) {
+    pub(super) fn scan_urls(&mut self, keyed: bool, first: Token, mut take: impl FnMut(Token, Url) -> bool) {
         if keyed {
             let url = Url { target: None, lease: None };
             self.clients.rows().url_keys.scan(&first, |&token, _| take(token, url));

@@ -265,6 +265,8 @@ pub(crate) struct Peers {
     recent_names: [Option<vatkeep_wire::Export>; tables::RECENT_NAMES],
     /// By the number of each object.
     pub closings: std::collections::BTreeMap<u64, crate::Closing>,
+    /// The objects that a lost list may have closed, while URLs are suspended.
+    pub may_be_closed: std::collections::BTreeSet<u64>,
     /// The keys of that table, in the order in which they are forgotten.
     turned_away: VecDeque<(PairId, vatkeep_wire::Question)>,
 }

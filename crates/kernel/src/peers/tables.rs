@@ -32,6 +32,10 @@ impl super::Peers {
 }
 
 impl super::PairPart {
+    pub fn set_may_be_closed(&mut self, objects: std::collections::BTreeSet<u64>) {
+        self.peers.may_be_closed = objects;
+    }
+
     pub fn set_closings(&mut self, closings: impl IntoIterator<Item = crate::Closing>) {
         self.peers.closings.extend(closings.into_iter().map(|closing| (closing.0.0, closing)));
     }
@@ -57,7 +61,7 @@ impl PairStep<'_> {
     /// The same, unless the name is closed to the pair that uses it.
     #[inline]
     pub(super) fn own_object_for(&mut self, pair: Option<PairId>, name: Export) -> Option<(ObjectId, u32)> {
-        if self.peers.is_closed(name) {
+        if self.peers.is_closed(name) || self.peers.may_be_closed.contains(&name.number) {
             self.db.exports.get(&(pair?, ObjectId(name.number)))?;
         }
         self.own_object(name)

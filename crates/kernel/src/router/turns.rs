@@ -68,6 +68,9 @@ impl Kernel {
             }
         }
         self.run_round();
+        if !self.clients.questions.borrow().is_empty() {
+            self.ask_revivers();
+        }
         Outlook::of(self).is_ready() || self.eviction_is_due()
     }
 

@@ -1,7 +1,10 @@
 //! A backup is an [age](https://age-encryption.org) file, whose keys are derived from those of its kernel's copies. So `key.pem`,
 //! which a restore needs anyway, opens it, and there is no other secret to lose.
 
-use std::io::{BufRead, Read, Write};
+use std::{
+    io::{BufRead, Read, Write},
+    path::PathBuf,
+};
 
 use age::{
     Decryptor, Encryptor,
@@ -56,8 +59,12 @@ impl Dir {
         pairs(&self.earlier_backup_keys()?).with_context(|| format!("{EARLIER_KEYS} is damaged"))
     }
 
+    pub(crate) fn recipients_path(&self) -> PathBuf {
+        self.path().join(RECIPIENTS)
+    }
+
     pub(super) fn recipients_of_copies(&self) -> Result<Vec<(PublicKey, Recipient, Option<u64>)>> {
-        let path = self.path().join(RECIPIENTS);
+        let path = self.recipients_path();
         let text = if files::exists(&path)? { files::read_text(&path)? } else { String::new() };
         let parse = |line: &str| {
             let mut words = line.split_whitespace();
@@ -92,7 +99,7 @@ impl Dir {
         let lines = String::from_iter(known.iter().map(|(key, recipient, owner)| {
             format!("{key} {recipient} {}\n", owner.map(|it| it.to_string()).unwrap_or_default())
         }));
-        files::write_file(&self.path().join(RECIPIENTS), lines.as_bytes(), 0o600)
+        files::write_file(&self.recipients_path(), lines.as_bytes(), 0o600)
     }
 
     /// Call it before the present key is replaced, or with the directory of a new copy.

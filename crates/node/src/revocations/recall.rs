@@ -7,21 +7,34 @@ use std::{
 
 use anyhow::Result;
 use tokio::{sync::oneshot, time::sleep};
-use vatkeep_api::{
-    admin::{AdminAnswer, AdminRequest},
-    operators::{Pass, Role},
-};
+use vatkeep_api::operators::{Pass, Role};
 use vatkeep_kernel::{
     Closing, Kernel, ReferenceId,
     admin::{Command, LOWERED, UNLISTED, UrlId},
 };
 
-use super::{ASK_PATIENCE, Coverage, FILE, Line, RETRY_EVERY, encode, for_each};
+use super::{Coverage, FILE, Line, RETRY_EVERY, encode, for_each, merge, sealing::SealedDeeds};
 use crate::{
     Dir, Passes,
     mailbox::{Input, KernelInput},
     shared::{Shared, lock},
 };
+
+/// The deeds, and what tells whether each stands.
+#[derive(Default)]
+pub(crate) struct Deeds {
+    sealed: Vec<Vec<u8>>,
+    coverage: Coverage,
+    /// The store's earlier boots.
+    history: Vec<u64>,
+}
+
+impl Deeds {
+    /// See [`Kernel::recall_deeds`].
+    pub fn offer(&self, kernel: &mut Kernel, taken_back: Option<&BTreeSet<UrlId>>) {
+        kernel.recall_deeds(&self.sealed, taken_back, |boot| self.coverage.standing(boot, &self.history));
+    }
+}
 
 /// What holds for any store, however long it has run since its restore.
 #[derive(Default)]
@@ -29,7 +42,7 @@ pub(crate) struct Memory {
     revoked: Vec<UrlId>,
     ended: Vec<UrlId>,
     pinned: BTreeSet<UrlId>,
-    deeds: Vec<Vec<u8>>,
+    deeds: Deeds,
     doubts: Vec<u64>,
     /// The boots that have turned out to lack no list.
     cleared: Vec<u64>,
@@ -45,12 +58,14 @@ pub(crate) struct Memory {
 impl Memory {
     /// `history` is the store's earlier boots.
     fn read(dir: &Dir, history: &[u64]) -> Result<Self> {
-        let (mut memory, mut deeds) = (Self::default(), Vec::new());
+        let (mut memory, mut sealed) = (Self::default(), SealedDeeds::default());
         for_each(dir, |line| match line {
             Line::Revoked(urls) => memory.revoked.extend(urls),
             Line::Ended(urls) => memory.ended.extend(urls),
             Line::Pinned(urls) => memory.pinned.extend(urls),
-            Line::Deed(boot, deed) => deeds.extend(hex::decode(deed).map(|deed| (boot, deed))),
+            Line::Deed(deed) => memory.deeds.sealed.extend(hex::decode(deed)),
+            Line::Sealed(key, deed) => sealed.deeds.entry(key).or_default().push(deed),
+            Line::Key(number, key) => _ = sealed.keys.insert(number, key),
             Line::Doubt(doubt) => memory.doubts.push(doubt),
             Line::EndedSources(urls) => memory.sources.extend(urls),
             Line::Kept(urls) => memory.kept.extend(urls),
@@ -65,12 +80,14 @@ impl Memory {
             | Line::Unheard(_)
             | Line::Heard(_)
             | Line::Led { .. }
+            | Line::Lacked(..)
+            | Line::Beside { .. }
             | Line::After { .. }
             | Line::KeptBy { .. }
             | Line::Holed(_) => {}
         })?;
-        let sound = Coverage::read(dir)?.since_0_7(deeds.iter().map(|(boot, _)| *boot).collect(), history);
-        memory.deeds.extend(deeds.into_iter().filter(|(boot, _)| sound.contains(boot)).map(|(_, deed)| deed));
+        memory.deeds.sealed.extend(sealed.open(dir));
+        (memory.deeds.coverage, memory.deeds.history) = (Coverage::read(dir)?, history.to_vec());
         Ok(memory)
     }
 
@@ -84,7 +101,7 @@ impl Memory {
         let taken_back = BTreeSet::from_iter(self.revoked.iter().chain(&self.ended).copied());
         self.cleared.into_iter().for_each(|boot| kernel.clear_doubt(boot));
         kernel.recall_doubts_of_sketches(&self.doubts);
-        kernel.recall_deeds(&self.deeds, Some(&taken_back));
+        self.deeds.offer(kernel, Some(&taken_back));
         kernel.recall_pins(&self.pinned, &taken_back);
         self.revoked.into_iter().for_each(|id| kernel.recall_revocation(id));
         self.ended.into_iter().for_each(|id| kernel.recall_end(id));
@@ -98,17 +115,6 @@ impl Memory {
     }
 }
 
-/// The boots that have a [`Line::Unheard`], and no [`Line::Heard`].
-fn unheard(dir: &Dir) -> Result<BTreeSet<u64>> {
-    let (mut unheard, mut heard) = (BTreeSet::new(), BTreeSet::new());
-    for_each(dir, |line| match line {
-        Line::Unheard(boot) => _ = unheard.insert(boot),
-        Line::Heard(boot) => _ = heard.insert(boot),
-        _ => {}
-    })?;
-    Ok(&unheard - &heard)
-}
-
 impl Shared {
     /// Call it at the boot of a restored store, before any request. This blocks. Gives the boots whose lists it lacks.
     pub fn recall_revocations(self: &Arc<Self>, kernel: &mut Kernel) -> Result<Vec<u64>> {
@@ -118,18 +124,15 @@ impl Shared {
         let heard = self.side.block_on(self.fetch_from_each(others.clone()));
         let read = self.side.block_on(self.whole_lists(&heard));
         let own_boots = Vec::from_iter(history.iter().map(|&(its, _)| its));
-        let coverage = Coverage::read(&self.dir)?;
-        let unlisted = coverage.unlisted(&own_boots, &read);
-        if heard.len() < others.len() {
+        let unlisted = Coverage::read(&self.dir)?.unlisted(&own_boots, &read);
+        let is_unheard = heard.len() < others.len();
+        if is_unheard {
             self.save_revocations(encode([Line::Unheard(boot)]).as_bytes());
             kernel.suspend_urls(&format!("another copy's {FILE} could not be read"));
-        } else if !unlisted.is_empty() {
+        } else if !unlisted.is_empty() && !history.is_empty() {
             kernel.suspend_urls(&format!(
                 "a {FILE} of the time after the backup is lost, is a copy, or is not whole"
             ));
-            if unlisted.iter().all(|&boot| coverage.is_of_0_7(boot)) {
-                kernel.narrow_doubt_to_0_7();
-            }
         }
         // An empty store has no boots by which to tell whether the lists are whole.
         let is_emptied = history.is_empty() && kernel.status().is_reincarnated;
@@ -152,7 +155,13 @@ impl Shared {
             }
             _ => {}
         })?;
-        let memory = Memory::read(&self.dir, &own_boots)?;
+        let mut memory = Memory::read(&self.dir, &own_boots)?;
+        // The file does not have this boot's own lines yet.
+        if is_unheard {
+            memory.deeds.coverage.take(Line::Unheard(boot));
+        } else {
+            memory.deeds.coverage.take(Line::Lacked(boot, unlisted.clone()));
+        }
         // Without the file, any change that the record lacks may have been to a lower role.
         for Pass { key, changes, role, .. } in Passes::load(&self.dir)?.all {
             let listed = memory.roles.get(&key).map_or(0, |&(changes, _)| changes);
@@ -168,16 +177,17 @@ impl Shared {
     async fn whole_lists(self: &Arc<Self>, copies: &[u64]) -> BTreeSet<String> {
         let mut ids = BTreeSet::from_iter(self.revocations_id().await);
         for &copy in copies {
-            let answer = self.clone().ask_copy(copy, AdminRequest::RevocationsId, ASK_PATIENCE).await;
-            if let Some(AdminAnswer::Line(id)) = answer {
-                ids.insert(id);
-            }
+            ids.extend(self.clone().list_of(copy).await);
         }
         ids
     }
 
     async fn memory(&self) -> Result<Memory> {
-        let history = lock(&self.office.revocations.boots).1.clone();
+        let revocations = &self.office.revocations;
+        let (history, asked) = (lock(&revocations.history).clone(), revocations.asked());
+        while !revocations.has_saved(asked) {
+            sleep(RETRY_EVERY).await;
+        }
         self.with_dir(move |dir| Memory::read(dir, &history)).await
     }
 
@@ -185,11 +195,12 @@ impl Shared {
         sleep(RETRY_EVERY).await;
         self.office.revocations.is_offer_due.store(false, SeqCst);
         let deeds = self.memory().await?.deeds;
-        self.mailbox.send(Input::Kernel(KernelInput::Deeds(deeds)));
+        self.mailbox.send(Input::Kernel(KernelInput::Deeds(deeds.into())));
         Ok(())
     }
 
-    /// Those of these boots that would have found the lists whole, had they read these copies'. `history` ends with this one.
+    /// Lists what each of these boots would have lacked, had it read these copies' lists. Gives those that would have lacked
+    /// none. `history` ends with this one.
     async fn cleared(
         self: &Arc<Self>,
         boots: &BTreeSet<u64>,
@@ -197,9 +208,12 @@ impl Shared {
         copies: &[u64],
     ) -> Result<Vec<u64>> {
         let (read, coverage) = (self.whole_lists(copies).await, self.with_dir(Coverage::read).await?);
-        let is_cleared =
-            |&at: &usize| boots.contains(&history[at]) && coverage.unlisted(&history[..at], &read).is_empty();
-        Ok((1..history.len()).filter(is_cleared).map(|at| history[at]).collect())
+        let places = (1..history.len()).filter(|&at| boots.contains(&history[at]));
+        let all = places.map(|at| (history[at], coverage.unlisted(&history[..at], &read)));
+        let (cleared, lacking): (Vec<_>, Vec<_>) = all.partition(|(_, lacked)| lacked.is_empty());
+        let lines = encode(lacking.into_iter().map(|(boot, lacked)| Line::Lacked(boot, lacked)));
+        self.with_dir(move |dir| merge(dir, &lines)).await?;
+        Ok(cleared.into_iter().map(|(boot, _)| boot).collect())
     }
 
     /// If a restored store booted without them, tells it what each lists as soon as that can be read.
@@ -210,14 +224,13 @@ impl Shared {
     ) -> Result<()> {
         let history = Vec::from_iter(ends.iter().map(|&(its, _)| its).chain([boot]));
         let mut heard = self.fetch_from_each(self.other_copies()).await;
-        let (boots, mut told) = (self.with_dir(unheard).await?, None);
+        let (boots, mut told) = (self.with_dir(Coverage::read).await?.unheard(), None);
         while !boots.is_empty() && self.is_serving() {
             let left = Vec::from_iter(self.other_copies().into_iter().filter(|copy| !heard.contains(copy)));
             if told.replace(heard.len()) != Some(heard.len()) {
-                let mut memory = self.memory().await?;
-                if left.is_empty() {
-                    memory.cleared = self.cleared(&boots, &history, &heard).await?;
-                }
+                let cleared =
+                    if left.is_empty() { self.cleared(&boots, &history, &heard).await? } else { Vec::new() };
+                let memory = Memory { cleared, ..self.memory().await? };
                 let (done, is_done) = oneshot::channel();
                 self.mailbox.send(Input::Kernel(KernelInput::Recall(memory.into(), done)));
                 is_done.await?;

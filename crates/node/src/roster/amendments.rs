@@ -327,6 +327,10 @@ impl Amendments {
         self.keys.get(key) == Some(&Standing::Withdrawn)
     }
 
+    pub fn has_former_key(&self, id: KernelId) -> bool {
+        self.former_keys.iter().any(|(_, owner)| *owner == id)
+    }
+
     /// Whether an operator has given that member the key here.
     pub fn gives(&self, id: KernelId, key: PublicKey) -> bool {
         self.keys.get(key) == Some(&Standing::Of(id))

@@ -346,6 +346,14 @@ impl History {
         self.replaced.contains(&key) || self.charter.as_ref().is_some_and(|it| it.has_replaced(self.id, key))
     }
 
+    /// Whether this kernel is known to have had a key that it has no more.
+    pub(crate) fn has_changed_key(&self) -> bool {
+        let seat = self.charter.as_ref().and_then(|charter| charter.seats().get(&self.id));
+        seat.is_some_and(|seat| seat.generation > 0 || !seat.withdrawn.is_empty())
+            || !self.replaced.is_empty()
+            || self.amendments.has_former_key(self.id)
+    }
+
     /// Whether an earlier key may be the only one that is kept elsewhere.
     pub(crate) fn has_unsaved_key(&self) -> bool {
         self.earlier_keys.iter().any(|key| !self.is_replaced(*key))
