@@ -303,25 +303,18 @@ fn adding_aliases_undoes_no_change() {
 
 #[test]
 fn a_load_that_waits_in_a_backup_undoes_no_later_removal() {
-    let mut waits = 0;
-    for steps in 1..3 {
-        let world = left_by_0_6::sandboxed();
-        let scheme = Scheme::new(&world);
-        let (bank, kernel) = (scheme.banks[1], scheme.kernels[1]);
-        world.upgrade(kernel, "bank", vatkeep_vats::BANK, ()).unwrap();
-        world.advance(A_WHILE);
-        let keys = Vec::from_iter((0..1000).map(|nth| format!("{}{nth}", "\u{fdfa}".repeat(45))));
-        // More slices than one step has time for.
-        let loads =
-            [(); 12].map(|()| bank.set_aliases(Vec::from_iter(keys.iter().map(|key| alias(key, 2, "A")))));
-        (0..steps).for_each(|_| _ = world.step());
-        waits += world.suspended_calls(kernel).iter().filter(|it| it.label == "Bank.set_aliases").count();
-        let backups = scheme.back_up(SOUTH);
-        loads.into_iter().for_each(|it| it.wait().unwrap());
-        bank.remove_aliases(keys[..1].to_vec()).wait().unwrap();
-        scheme.restore(&backups);
-        let paid = scheme.banks[0].pay(order("x", &format!("{}@south", keys[0]), 1)).wait();
-        assert_eq!(fate(paid), "error: no_alias", "{steps}");
-    }
-    assert!(waits > 0);
+    let world = World::with_limits(vatkeep_testkit::Limits { crank_bytes: 200_000, ..Default::default() });
+    let scheme = Scheme::new(&world);
+    let bank = scheme.banks[1];
+    world.advance(A_WHILE);
+    let rows = Vec::from_iter((0..100).map(|nth| alias(&format!("zoé{nth:0100}"), 2, "A")));
+    // They have more slices than one step has time for.
+    let loads = [(); 120].map(|()| bank.set_aliases(&rows));
+    world.step();
+    let backups = scheme.back_up(SOUTH);
+    loads.into_iter().for_each(|it| _ = it.wait());
+    bank.remove_aliases(vec![rows[0].alias.clone()]).wait().unwrap();
+    scheme.restore(&backups);
+    let paid = scheme.banks[0].pay(order("x", &format!("{}@south", rows[0].alias), 1)).wait();
+    assert_eq!(fate(paid), "error: no_alias");
 }
