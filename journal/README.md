@@ -14,6 +14,10 @@ Each page records one decision: the problem, the options with their numbers, and
 - [several-hubs](several-hubs.md): A bank sends through one hub and is paid through any, and a window is the sum of theirs.
 - [own-cores](own-cores.md): A bank keeps its accounts outside, and the hub only relays offers between cores.
 - [iso-20022](iso-20022.md): A worker that keeps nothing translates ISO 20022 for a core.
+- [keys-of-payments-between-cores](keys-of-payments-between-cores.md): An offer's key has no bank in it, and entries and returns keep theirs.
+- [one-state-for-an-id](one-state-for-an-id.md): One function weighs a bank's five records of an ID.
+- [seats](seats.md): A hub checks once that a bank is beside its ledger, and refuses a change of name.
+- [deadlines-are-barred-by-name](deadlines-are-barred-by-name.md): A payment is called off by its ID, so a fast clock shuts no ledger.
 - [loading-files](loading-files.md): Accounts and aliases load from a file, and customers' names stay out of the record of actions.
 - [banks-of-split-ledgers](banks-of-split-ledgers.md): How windows and requests find an account that was split off to another ledger.
 - [paying-by-name](paying-by-name.md): Members with no hub pay each other without passing secret files.
@@ -31,6 +35,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [batch-rows-at-the-escrow](batch-rows-at-the-escrow.md): The tries of one crank share the escrow's rows.
 - [ledger-batches](ledger-batches.md): The tries and lines of one message share the ledger's rows.
 - [claims](claims.md): IDs are claimed and forgotten by calls for many map entries.
+- [a-trap-is-no-verdict](a-trap-is-no-verdict.md): The tries of a failed message go again alone, under new numbers.
 - [bulk-settlement](bulk-settlement.md): Recoveries, files and backlogs are paced to leave room for other payments.
 - [recovery](recovery.md): Escrows and ledgers recover by themselves, from each other and a directory.
 - [recovered-lines](recovered-lines.md): A restored ledger gives exact facts, or says that it does not know.
@@ -40,6 +45,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 ## Vats
 
+- [slices-by-cost](slices-by-cost.md): A loop asks the kernel how much of its crank is left.
 - [vat-model](vat-model.md): Where a vat's state lives, how a method waits, and how values are written.
 - [sandbox](sandbox.md): Memory is reset after every crank, by a write barrier.
 - [typescript](typescript.md): TypeScript vats run on QuickJS, inside the same sandbox.
@@ -105,6 +111,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 ## Copies
 
+- [format-in-the-log](format-in-the-log.md): The log says which format is in force, and a program that cannot read it takes no part.
 - [copies](copies.md): Three copies share one log through the `raft` crate.
 - [failover](failover.md): A busy leader sends a pulse, so that its loss is noticed in 75 ms.
 - [patience](patience.md): How long followers wait for a silent leader.
