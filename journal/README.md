@@ -41,6 +41,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [recovered-lines](recovered-lines.md): A restored ledger gives exact facts, or says that it does not know.
 - [pruning-the-log](pruning-the-log.md): Spent acts are struck from a party's log, and unused modules deleted.
 - [pinned-urls-are-given-again](pinned-urls-are-given-again.md): A pinned URL comes back after a restore, from a record outside the store.
+- [which-lists-a-restore-needs](which-lists-a-restore-needs.md): Only a list that could have a URL's revocation counts against it.
 - [sketches](sketches.md): So does one that a vat of 0.7 gave, once that vat is upgraded.
 
 ## Vats
