@@ -12,6 +12,7 @@ const SAVED_AT: u8 = 3;
 const RESTORED_AT: u8 = 4;
 const KEYS_LAST_UNTIL: u8 = 5;
 const RESTORED_MOMENT: u8 = 6;
+const LAST_ID_OF_INCARNATION: u8 = 7;
 
 /// The store as a boot has found it.
 #[derive(Clone, Copy)]
@@ -24,7 +25,7 @@ pub(crate) struct Found {
 }
 
 impl HistoryStep<'_> {
-    pub(super) fn note_restore(&mut self, found: Found) {
+    pub(super) fn note_restore(&mut self, found: Found, is_new_incarnation: bool) {
         let uptime_ms = self.clock.uptime_ms();
         // This store may itself lack keys, from a restore shortly before.
         let earlier = Past::new(self.own).restored(self.clock);
@@ -36,6 +37,7 @@ impl HistoryStep<'_> {
             rows.put(RESTORED_AT, self.clock.now.wall.0);
         }
         if found.last_id > 0 {
+            is_new_incarnation.then(|| rows.put(LAST_ID_OF_INCARNATION, found.last_id));
             rows.put(PAIRS, self.peers.pairs.len() as u64);
             rows.put(RESTORED_MOMENT, self.clock.moment_rounded_up().0);
             rows.put(SAVED_AT, saved_at.0);
@@ -50,7 +52,12 @@ impl Past<'_> {
         self.row(LAST_ID).is_some_and(|last| id <= last)
     }
 
-    /// If so, and the pair has not ended, its peer has confirmed that it saw nothing of a lost history.
+    /// The same, and no peer has confirmed that nothing was lost.
+    pub fn predates_incarnation(self, id: u64) -> bool {
+        self.row(LAST_ID_OF_INCARNATION).is_some_and(|last| id <= last)
+    }
+
+    /// If an ID predates the restore, and the pair has not ended, its peer has confirmed that it saw nothing of a lost history.
     pub fn backup_had(self, pair: PairId) -> bool {
         self.row(PAIRS).is_some_and(|count| u64::from(pair.0) < count)
     }

@@ -64,7 +64,7 @@ impl HistoryStep<'_> {
             // Never zero, and far above any incarnation's number.
             let mark = self.secrets.random() >> 2 | 1 << 62;
             db.history.put(0, if is_first { mark } else { mark | LATER_HISTORY });
-            self.note_restore(found);
+            self.note_restore(found, matches!(start, Start::NewIncarnation { .. }));
         }
     }
 

@@ -2,6 +2,8 @@
 //!
 //! A call in a backup may have gone anywhere, since the promise that it waits on may have settled in another way. So it
 //! is never said not to have run, and it leaves only for an incarnation that has confirmed the backup.
+//!
+//! Nor does a client's call that had yet to run do so in a new incarnation. It may have run in the lost history, and been undone there.
 
 use vatkeep_abi::{Code, Effect, Moment, Rejection};
 
@@ -10,7 +12,7 @@ use crate::{
     graph::{Way, broken},
     mail::ToPairs,
     peers::{expired, is_loss},
-    state::{Call, PairId, PromiseId, Slot},
+    state::{Call, PairId, PromiseId, ReplyTo, Report, Slot, VatId},
 };
 
 /// Where a call is about to go, whether by reference or by name.
@@ -62,6 +64,25 @@ impl VatStep<'_> {
             }
             Bound::Away(_) | Bound::Nowhere(_) => is_from_backup.then(may_have_been_sent),
         }
+    }
+
+    /// The rejection of a client's call, or batch, that is about to run at this vat, if a lost history may have run it.
+    #[inline]
+    pub(super) fn doubt_clients_call(&mut self, vat: VatId, call: &Call) -> Option<Rejection> {
+        let ReplyTo::Promise(result) = call.reply else { return None };
+        if result.0 > self.ids.last_at_boot
+            || !self.past.predates_incarnation(result.0)
+            || self.routines.is_repeatable(self.vats[vat].row.root, &call.method)
+        {
+            return None;
+        }
+        let is_clients = match self.graph.pending(result)?.report.as_deref()? {
+            // The empty key is the kernel's own.
+            Report::Client((_, key)) => !key.is_empty(),
+            report => matches!(report, Report::Batch { .. }),
+        };
+        let text = "the call had yet to run in a backup, and a lost history may have run it";
+        is_clients.then(|| Rejection::new(Code::PeerRestarted { state_lost: true }, Effect::InDoubt, text))
     }
 
     /// The rejection of a call that has expired, if it is about to leave this kernel.

@@ -105,3 +105,31 @@ fn they_still_reach_a_local_vat_and_a_peer_that_has_confirmed_the_backup() {
         assert_eq!((world.outcome(call), world.deliveries(target)), (FULFILLED, vec!["pay", "tell"]));
     }
 }
+
+#[test]
+fn a_clients_call_does_not_run_again_in_a_new_incarnation() {
+    let (mut world, [a]) = World::of(1);
+    let promise = open(&mut world, a, Some(DAY_S));
+    let give = world.script(move |vat| Finish::Return(Answer::Value(vec![vat.get(promise)])));
+    let (id, request) = world.prepare_call(world.root(a), &[], give, true);
+    let reply = world.ask(a.kernel, request);
+    let url = world.read_reply(a.kernel, id, reply, false).unwrap()[0];
+    let (call, request) = world.prepare_call(url, &[], Task::Nothing, true);
+    let waiting = world.submit(a.kernel, request.clone(), |_, _, _| {});
+    world.run_for_ms(500);
+    world.hang_up(waiting);
+    // That also writes the call's record, for which no one waits.
+    let target = create(&mut world, a);
+    let backup = world.back_up(a.kernel).unwrap();
+    fulfil(&mut world, a, promise, Some(target));
+    world.run_for_ms(500);
+    assert_eq!(world.deliveries(target), ["client"]);
+
+    world.restore(a.kernel, &backup, Restore::NewIncarnation);
+    world.start(a.kernel);
+    fulfil(&mut world, a, promise, Some(target));
+    let reply = world.ask(a.kernel, request);
+    world.read_reply(a.kernel, call, reply, true);
+
+    assert_eq!(world.outcome(call), IN_DOUBT);
+}
