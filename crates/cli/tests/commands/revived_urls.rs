@@ -371,13 +371,16 @@ async fn a_move_before_the_pin_takes_nothing_with_it() {
 #[tokio::test]
 async fn more_come_back_than_fit_in_their_vats_queue() {
     let (bank, mut readers) = (Bank::new().await, Vec::new());
-    for _ in 0..40 {
-        readers.push(bank.pinned("ledger reader").await);
+    let ledger = json!({ "$ref": bank.at.ok("vat url ledger").await });
+    bank.at.ok(format_args!("vat deploy bank example:bank '{ledger}'")).await;
+    bank.at.ok("backup later").await;
+    for _ in 0..120 {
+        readers.push(bank.pinned("bank reader").await);
     }
-    crate::remote::configure(&bank.at, |config| config.limits.vat_queue_entries = 16);
-    bank.recover("saved").await;
+    crate::remote::configure(&bank.at, |config| config.limits.vat_queue_entries = 32);
+    bank.recover("later").await;
     for url in readers {
-        assert_eq!(answer(&bank.at, &url).await, "served");
+        bank.at.ok(format_args!("call {url} currency")).await;
     }
 }
 
