@@ -1,13 +1,16 @@
-//! When two spellings are one alias. Each of these three tells fewer apart than the one before.
+//! When two spellings are one alias. Each of `key`, `fold` and `skeleton` tells fewer apart than the one before.
 //!
 //! Banks store keys and skeletons, so a change to either needs a migration.
 
 use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::{UnicodeNormalization, char::decompose_canonical};
+use unicode_script::{Script, UnicodeScript};
 
 /// Such as a mark of direction, which comes along when a number is copied from an address book.
 fn is_unseen(it: char) -> bool {
-    it.is_control() && !it.is_whitespace()
+    const BLANK_BRAILLE: char = '\u{2800}';
+    it == BLANK_BRAILLE
+        || it.is_control() && !it.is_whitespace()
         || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(it)
 }
 
@@ -29,28 +32,45 @@ pub fn fold(text: &str) -> String {
     capitals.chars().flat_map(char::to_lowercase).nfkc().collect()
 }
 
-/// The same for keys that a reader could take for each other, such as `ann` with a Cyrillic `а`. ASCII is never confused with
-/// itself, since people do tell `rn` from `m`.
+/// Whether they differ at most in how their letters are composed, and in what does not show.
+pub fn are_one_key(one: &str, other: &str) -> bool {
+    key(one).nfc().eq(key(other).nfc())
+}
+
+/// The same for keys that a reader could take for each other, such as `ann` with a Cyrillic `а`. The letters of one script are not
+/// confused with each other, since its readers do tell `rn` from `m`.
 pub fn skeleton(key: &str) -> String {
     let mut skeleton = String::new();
     for letter in fold(key).chars().filter(|it| !it.is_whitespace()) {
-        match (!letter.is_ascii()).then(|| ascii_twin(letter)).flatten() {
-            Some(twin) => skeleton += &twin,
-            None => skeleton.push(letter),
+        if letter.is_ascii() || letter.script() == Script::Hangul {
+            skeleton.push(letter);
+        } else {
+            decompose_canonical(letter, |part| skeleton += &twin(part).unwrap_or(part.into()));
         }
     }
-    skeleton
+    if skeleton.is_ascii() { skeleton } else { skeleton.nfc().collect() }
 }
 
 /// By Unicode's list of confusable characters, for the letter or else for its capital.
-fn ascii_twin(letter: char) -> Option<String> {
-    let twin = |text: String| {
-        let twin = String::from_iter(unicode_security::skeleton(&text));
-        twin.bytes()
-            .all(|it| it.is_ascii_alphabetic() || it.is_ascii_punctuation())
-            .then(|| twin.to_ascii_lowercase())
-    };
-    twin(letter.into()).or_else(|| twin(letter.to_uppercase().collect()))
+fn twin(letter: char) -> Option<String> {
+    let listed = |text: String| String::from_iter(unicode_security::skeleton(&text));
+    let is_ascii =
+        |twin: &String| twin.bytes().all(|it| it.is_ascii_alphabetic() || it.is_ascii_punctuation());
+    let is_foreign = |twin: &String| twin.chars().all(|it| !it.is_ascii() && it.script() != letter.script());
+    // A script with no capitals has several plain strokes and rings, which the list calls `l` and `o`.
+    let may_be_latin = letter.is_lowercase() || !letter.is_alphabetic();
+    match letter {
+        // Arabic and Persian keyboards give other codes for these.
+        'ی' => Some('ي'.into()),
+        'ک' => Some('ك'.into()),
+        _ if letter.is_ascii() || letter.is_numeric() || letter.script() == Script::Inherited => None,
+        _ => {
+            let own = listed(letter.into());
+            let both = [own.clone(), listed(letter.to_uppercase().collect())];
+            let ascii = both.into_iter().find(is_ascii).filter(|_| may_be_latin);
+            ascii.map(|it| it.to_ascii_lowercase()).or(Some(own).filter(is_foreign))
+        }
+    }
 }
 
 #[cfg(test)]
@@ -69,15 +89,14 @@ mod tests {
 
     #[test]
     fn only_look_alikes_have_one_skeleton() {
-        let are_alike = |(one, other)| skeleton(&key(one)) == skeleton(&key(other));
-        for pair in
-            [("ann", "\u{430}nn"), ("BOB", "\u{412}\u{41e}\u{412}"), ("a-b", "a\u{2010}b"), ("ß", "SS")]
-        {
-            assert!(are_alike(pair), "{pair:?}");
-        }
-        for pair in [("modern", "modem"), ("user1", "userl"), ("josé", "jose"), ("б1", "61"), ("김", "금")]
-        {
-            assert!(!are_alike(pair), "{pair:?}");
-        }
+        let are_alike = |pair: &str| {
+            let (one, other) = pair.split_once('/').unwrap();
+            skeleton(&key(one)) == skeleton(&key(other))
+        };
+        let alike = "ann/\u{430}nn BOB/\u{412}\u{41e}\u{412} a-b/a\u{2010}b ß/SS zoë/zo\u{451} anaïs/ana\u{457}s \
+            josé/jos\u{435}\u{301} ramón/ram\u{3cc}n عليرضا/علیرضا カナ/力ナ фото/\u{3c6}ото bob/bob\u{2800}";
+        alike.split(' ').for_each(|pair| assert!(are_alike(pair), "{pair}"));
+        let apart = "modern/modem user1/userl josé/jose б1/61 김/금 아까/악가 עידו/עידן ดำ/คำ майя/маия";
+        apart.split(' ').for_each(|pair| assert!(!are_alike(pair), "{pair}"));
     }
 }

@@ -39,7 +39,7 @@ impl Rows {
     }
 
     pub async fn read_until_spent_and_wait(this: Ref<Self>) -> (u32, bool) {
-        let reads = std::iter::repeat(()).sliced().map(|()| this.read(|it| it.rows.contains(&0))).count();
+        let reads = std::iter::repeat(()).sliced().filter(|()| this.read(|it| it.rows.contains(&0))).count();
         sleep(Duration::ZERO).await;
         (reads as u32, is_spent())
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_spelling::fold;
+use vatkeep_spelling::{are_one_key, fold};
 
 use super::{
     Bank,
@@ -89,12 +89,16 @@ impl Bank {
     /// The key of the alias that is meant. Another spelling counts only if no one else's could be meant.
     pub(super) fn key_of(&self, alias: &str) -> Result<String> {
         let key = key(alias)?;
-        if self.was_set(&key) {
+        if self.aliases.contains(&key) {
             return Ok(key);
         }
         self.check_is_spelt()?;
         let mut others = self.other_spellings(&key, &skeleton(&key));
-        let is_plain = others.len() == 1 || others.iter().all(|it| self.aliases.contains(it));
+        if let Some(same) = others.iter().find(|it| are_one_key(it, &key) && self.aliases.contains(*it)) {
+            return Ok(same.clone());
+        }
+        let are_in_force = || others.iter().all(|it| self.aliases.contains(it));
+        let is_plain = !self.was_set(&key) && (others.len() == 1 || are_in_force());
         Ok(others.pop().filter(|_| is_plain).unwrap_or(key))
     }
 

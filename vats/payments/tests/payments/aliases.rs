@@ -245,6 +245,9 @@ fn look_alikes_that_0_7_gave_to_two_accounts_pay_no_one_until_that_is_settled() 
         let rows = [("\u{202a}+44 77\u{202c}", 2), ("+4477", 3), ("di\u{200b}", 2)];
         rows.iter()
             .for_each(|(key, account)| bank.set_aliases(vec![alias(key, *account, "A")]).wait().unwrap());
+        bank.set_aliases(vec![alias("+4488", 1, "A")]).wait().unwrap();
+        bank.remove_aliases(vec!["+4488".to_owned()]).wait().unwrap();
+        bank.set_aliases(vec![alias("\u{202a}+4488", 3, "B")]).wait().unwrap();
         if is_restored {
             world.restore(kernel, &backup);
         }
@@ -255,6 +258,7 @@ fn look_alikes_that_0_7_gave_to_two_accounts_pay_no_one_until_that_is_settled() 
         assert_eq!([pay("a", rows[0].0), pay("b", rows[1].0)], ["error: no_alias"; 2]);
         assert!(is_listed());
         assert_eq!(paid_account(&scheme, "c", "di"), 2);
+        assert_eq!(paid_account(&scheme, "d", "\u{202a}+4488"), 3);
 
         bank.set_aliases(vec![moved(alias("+4477", 3, "A"), 2)]).wait().unwrap();
         assert_eq!(paid_account(&scheme, "a", rows[0].0), 3);
@@ -303,18 +307,31 @@ fn adding_aliases_undoes_no_change() {
 
 #[test]
 fn a_load_that_waits_in_a_backup_undoes_no_later_removal() {
+    use vatkeep_sdk::abi::{Delivery, End, Host};
     let world = World::with_limits(vatkeep_testkit::Limits { crank_bytes: 200_000, ..Default::default() });
-    let scheme = Scheme::new(&world);
-    let bank = scheme.banks[1];
+    let (scheme, is_slow) = (Scheme::new(&world), std::rc::Rc::new(std::cell::Cell::new(false)));
+    let (bank, holds_slices) = (scheme.banks[1], is_slow.clone());
+    let slow = move |delivery: Delivery<'_>, host: &mut dyn Host| match delivery {
+        Delivery::Resume { .. } if holds_slices.get() => End::HostFailed("its machine is busy".to_owned()),
+        _ => bank::run(delivery, host),
+    };
+    world.upgrade(scheme.kernels[1], "bank", slow, ()).unwrap();
     world.advance(A_WHILE);
     let rows = Vec::from_iter((0..100).map(|nth| alias(&format!("zoé{nth:0100}"), 2, "A")));
-    // They have more slices than one step has time for.
-    let loads = [(); 120].map(|()| bank.set_aliases(&rows));
-    world.step();
+    is_slow.set(true);
+    let loading = bank.set_aliases(&rows);
+    world.run();
     let backups = scheme.back_up(SOUTH);
-    loads.into_iter().for_each(|it| _ = it.wait());
+    is_slow.set(false);
+    loading.wait().unwrap();
     bank.remove_aliases(vec![rows[0].alias.clone()]).wait().unwrap();
+
+    is_slow.set(true);
     scheme.restore(&backups);
+    let calls = world.suspended_calls(scheme.kernels[1]);
+    assert!(calls.iter().any(|it| it.label == "Bank.set_aliases"), "{calls:?}");
+    is_slow.set(false);
+    world.advance(HOUR);
     let paid = scheme.banks[0].pay(order("x", &format!("{}@south", rows[0].alias), 1)).wait();
     assert_eq!(fate(paid), "error: no_alias");
 }
