@@ -7,7 +7,7 @@
 | Considered | Why not |
 |---|---|
 | Unicode's skeleton for all letters | It makes `modern` and `modem` one, and `user1` and `userl`, so sound aliases would stop. It does the same within Hebrew, Thai and Korean. So a letter is mapped only to another script's. |
-| Mapping only to ASCII, after composing | An independent test paid two accounts as `zoë` and `zoё`, and as Arabic and Persian spellings of one name. It also made two Hebrew names one, and found that a removed plain spelling hid a stored one with marks. |
+| Mapping only to ASCII, after composing | An independent test paid two accounts as `zoë` and `zoё`, and as Arabic and Persian spellings of one name. It also made two Hebrew names one, and found that a removed plain spelling hid a stored one with marks. A third find was that `load` changed, and a removal missed, a look-alike of the same account. |
 | Paying whoever has the same skeleton | Greek `ηνα` and Latin `hna` look alike only in capitals. A skeleton refuses a second holder, and never finds a payee. |
 | Judging old notes by the new rule | A load that was confirmed could be refused when a restore reads it again. Old notes keep their own variant, and a clash that they make is found afterwards. |
 

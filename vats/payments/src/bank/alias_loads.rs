@@ -187,8 +187,7 @@ impl Bank {
                 self.keys_spelt(row.skeleton()).any(|key| self.former_holders.contains(&(key, account)));
             return has_left.then_some(KeptAlias { place, holder: None });
         }
-        let (_, Holder(_, name, reveal)) =
-            held.into_iter().find(|it| it.0 == row.key && it.1.0 == account)?;
+        let (_, Holder(_, name, reveal)) = held.into_iter().find(|it| it.1.0 == account)?;
         Some(KeptAlias { place, holder: Some((name, reveal)) })
     }
 }
@@ -256,11 +255,17 @@ pub(super) async fn end(bank: Ref<Bank>, load: u64, recorded: Promise<()>) -> Re
     bank.read(|bank| bank.refused_loads.get(&load)).map_or(Ok(()), |clash| Err(refusal(TAKEN, clash)))
 }
 
-/// In all their spellings.
+/// In all their spellings, and with their accounts' look-alikes.
 pub(super) async fn remove(bank: Ref<Bank>, aliases: &[String]) -> Result<()> {
     let spellings = |bank: &Bank, alias: &String, _| {
         let key = key(alias)?;
-        Ok([bank.other_spellings(&key, &skeleton(&key)), vec![key]].concat())
+        let plain = skeleton(&key);
+        let mut keys = [bank.other_spellings(&key, &plain), vec![key]].concat();
+        let (own, others): (Vec<_>, Vec<_>) =
+            bank.look_alikes(&plain).into_iter().partition(|it| keys.contains(&it.0));
+        let has_its_account = |it: &(String, Holder)| own.iter().any(|(_, holder)| holder.0 == it.1.0);
+        keys.extend(others.into_iter().filter(has_its_account).map(|it| it.0));
+        Ok(keys)
     };
     let (keys, _) = spell(bank, aliases, spellings).await?;
     companion::note(bank, &Note::Aliases(keys.into_iter().flatten().map(|key| (key, None)).collect())).await

@@ -317,7 +317,7 @@ fn a_load_that_waits_in_a_backup_undoes_no_later_removal() {
     };
     world.upgrade(scheme.kernels[1], "bank", slow, ()).unwrap();
     world.advance(A_WHILE);
-    let rows = Vec::from_iter((0..100).map(|nth| alias(&format!("zoé{nth:0100}"), 2, "A")));
+    let rows = Vec::from_iter((0..100).map(|nth| alias(&format!("\u{430}nn{nth:0100}"), 2, "A")));
     is_slow.set(true);
     let loading = bank.set_aliases(&rows);
     world.run();
@@ -334,4 +334,16 @@ fn a_load_that_waits_in_a_backup_undoes_no_later_removal() {
     world.advance(HOUR);
     let paid = scheme.banks[0].pay(order("x", &format!("{}@south", rows[0].alias), 1)).wait();
     assert_eq!(fate(paid), "error: no_alias");
+}
+
+#[test]
+fn an_accounts_look_alike_undoes_no_change_and_goes_with_its_alias() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let (bank, twin) = (scheme.banks[1], alias("t\u{43e}m", 2, "Tom"));
+    bank.set_aliases(vec![Alias { reveal: Reveal::Nothing, ..alias("tom", 2, "Tom") }]).wait().unwrap();
+    assert_eq!(bank.add_aliases(vec![twin.clone()]).wait().unwrap().len(), 1);
+    bank.set_aliases(vec![twin]).wait().unwrap();
+    bank.remove_aliases(vec!["tom".to_owned()]).wait().unwrap();
+    assert_eq!(fate(scheme.banks[0].pay(order("x", "t\u{43e}m@south", 1)).wait()), "error: no_alias");
 }
