@@ -30,6 +30,8 @@ pub(crate) struct Crank {
     /// Unlike the history, it outlasts a tail call.
     pub moves: RefCell<Moves>,
     pub shared_rows: RefCell<SharedRows>,
+    /// Reading earns fuel, so the host may later say less.
+    pub is_spent: Cell<bool>,
 }
 
 impl Crank {
@@ -57,6 +59,7 @@ thread_local! {
             history: RefCell::new(History::EMPTY),
             moves: RefCell::new(Moves::NONE),
             shared_rows: RefCell::new(SharedRows::NONE),
+            is_spent: Cell::new(false),
         }
     };
     /// A message's arguments are being read.
@@ -76,11 +79,14 @@ pub(crate) fn enter<R>(
             // The sandbox is about to do this.
             if cfg!(not(target_arch = "wasm32")) {
                 seal::end();
-                with(|Crank { host, classes, old_code, recording, history, moves, shared_rows }| {
-                    shared_rows.replace(SharedRows::NONE);
-                    _ = (host.take(), classes.take(), old_code.take(), recording.take());
-                    _ = (history.replace(History::EMPTY), moves.replace(Moves::NONE));
-                });
+                with(
+                    |Crank { host, classes, old_code, recording, history, moves, shared_rows, is_spent }| {
+                        is_spent.take();
+                        shared_rows.replace(SharedRows::NONE);
+                        _ = (host.take(), classes.take(), old_code.take(), recording.take());
+                        _ = (history.replace(History::EMPTY), moves.replace(Moves::NONE));
+                    },
+                );
             }
         }
     }

@@ -8,9 +8,14 @@ use crate::{crank, history};
 const SLICE_PERCENT: u32 = 25;
 
 /// Whether this crank has used a quarter of what it may read, write, send or compute, or of its memory. A loop should then
-/// stop, and go on in another crank.
+/// stop, and go on in another crank. Once true, it stays so until the crank ends.
 pub fn is_spent() -> bool {
-    history::number_step(|| crank::host(|host| Ok((host.percent_spent() >= SLICE_PERCENT).into()))) != 0
+    let ask = || crank::host(|host| Ok(host.percent_spent() >= SLICE_PERCENT));
+    history::number_step(|| {
+        let is_spent = crank::with(|crank| crank.is_spent.get()) || ask();
+        crank::with(|crank| crank.is_spent.set(is_spent));
+        is_spent.into()
+    }) != 0
 }
 
 pub trait Sliced: Iterator + Sized {

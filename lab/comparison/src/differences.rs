@@ -23,7 +23,7 @@ pub struct Known {
 }
 
 /// Each is as narrow as its reason.
-pub const KNOWN: [Known; 3] = [
+pub const KNOWN: [Known; 5] = [
     Known {
         reason: "a `reason` is for people, and its `code` is the same",
         covers: |found| found.field() == "reason" && found.old.is_string() && found.new.is_string(),
@@ -46,6 +46,31 @@ pub const KNOWN: [Known; 3] = [
                 && found.run.iter().any(is_listed_by_the_other)
         },
     },
+    Known {
+        reason: "a restored escrow now gets back a repeat that it had called committed for another escrow",
+        covers: |found| {
+            let is_told_repeat = |row: &Json| {
+                row["outcome"] == "committed"
+                    && row["settled_by"].is_string()
+                    && found.was_told(&row["id"], "committed")
+            };
+            lister(found.what).is_some()
+                && found.old.is_null()
+                && found.new.as_array().is_some_and(|rows| rows.len() == 1 && is_told_repeat(&rows[0]))
+        },
+    },
+    Known {
+        reason: "a repeat of a refunded ID now says so, even if its payee declines it first",
+        covers: |found| {
+            let answer =
+                found.run.iter().find(|seen| seen.what == found.what).map(|seen| &seen.value["result"]);
+            found.path.first().is_some_and(|it| it == "result")
+                && matches!(found.field(), "code" | "leg")
+                && answer.is_some_and(|it| {
+                    it["code"] == "refunded_before" && found.was_told(&it["id"], "refunded")
+                })
+        },
+    },
 ];
 
 /// The escrow whose outcomes a page has.
@@ -56,6 +81,13 @@ fn lister(what: &str) -> Option<&str> {
 impl Difference<'_> {
     fn field(&self) -> &str {
         self.path.last().map_or("", |field| field)
+    }
+
+    /// Whether an earlier answer gave that ID this outcome.
+    fn was_told(&self, id: &Json, outcome: &str) -> bool {
+        let mut earlier =
+            self.run.iter().take_while(|seen| seen.what != self.what).map(|seen| &seen.value["result"]);
+        earlier.any(|result| result["id"] == *id && result["outcome"] == outcome)
     }
 
     pub fn reason(&self) -> Option<&'static str> {

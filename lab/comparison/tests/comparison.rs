@@ -10,9 +10,9 @@ fn todays_vats_answer_and_keep_books_as_those_of_0_7_did() {
         for (seed, code) in runs {
             threads.spawn(move || {
                 let (old, new) = (play(seed, Code::Released), play_unevenly(seed, code));
-                for found in differences::between(&old, &new) {
-                    assert!(found.reason().is_some(), "seed {seed} with {code:?}, {found}");
-                }
+                let unknown = differences::between(&old, &new).into_iter().filter(|it| it.reason().is_none());
+                let unknown = Vec::from_iter(unknown.map(|found| found.to_string()));
+                assert!(unknown.is_empty(), "seed {seed} with {code:?}, {}", unknown.join("\n"));
             });
         }
     });

@@ -172,6 +172,8 @@ fn a_wiped_disk_breaks_invariants_unless_the_workload_allows_for_it() {
 
 #[test]
 fn three_disks_that_suddenly_stall_cause_no_election() {
+    // Its kernels inherit this. A leader that other tests keep from a core is rightly replaced.
+    vatkeep_rig::run_ahead();
     let (dir, stall) = (TempDir::new().unwrap(), "copy = \"all\", sync_ms = 2000, for_s = 0.5");
     assert_sound(&drill_in(dir.path(), &workload("copies = 3", &fault(1.0, "slow_disk", 0, stall))));
     for copy in 1..=3 {

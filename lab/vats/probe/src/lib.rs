@@ -163,6 +163,9 @@ impl Probe {
             (0..spins).for_each(|spin| _ = std::hint::black_box(spin));
             kept.push(std::hint::black_box(Vec::<u8>::with_capacity(kept_bytes)));
         }
+        // This earns fuel.
+        _ = self.texts.get(&0);
+        assert!(is_spent());
         kept.len()
     }
 
