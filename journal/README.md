@@ -164,6 +164,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 ## Measurements
 
+- [costs-of-the-fixes-after-3ff6ef27](costs-of-the-fixes-after-3ff6ef27.md): No loss of rate shows, and the p99 is within its spread.
 - [baseline](baseline.md): The first commit that did the whole job.
 - [figures-0.3.0](figures-0.3.0.md): 0.3.0 and before.
 - [figures-1b78ace](figures-1b78ace.md): On the way to 0.4.0.

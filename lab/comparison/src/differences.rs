@@ -49,26 +49,32 @@ pub const KNOWN: [Known; 5] = [
     Known {
         reason: "a restored escrow now gets back a repeat that it had called committed for another escrow",
         covers: |found| {
-            let is_told_repeat = |row: &Json| {
-                row["outcome"] == "committed"
-                    && row["settled_by"].is_string()
-                    && found.was_told(&row["id"], "committed")
+            let (Some(escrow), Some(key)) = (found.what.rsplit(' ').nth(1), found.path.first()) else {
+                return false;
             };
-            lister(found.what).is_some()
-                && found.old.is_null()
-                && found.new.as_array().is_some_and(|rows| rows.len() == 1 && is_told_repeat(&rows[0]))
+            let pages = found.run.iter().filter(|page| lister(&page.what) == Some(escrow));
+            let mut repeats =
+                pages.map(|page| &page.value[key][0]).filter(|row| row["settled_by"].is_string());
+            let is_told = |row: &Json| found.answers_for(&row["id"]).any(|it| it["outcome"] == "committed");
+            let is_kept = found.old.is_null()
+                && found
+                    .new
+                    .as_array()
+                    .is_some_and(|rows| rows.len() == 1 && rows[0]["outcome"] == "committed");
+            // 0.7 listed it anew at its next repeat.
+            let is_earlier = matches!(found.field(), "at" | "submitted")
+                && found.new.as_u64().zip(found.old.as_u64()).is_some_and(|(new, old)| new < old);
+            (is_kept || is_earlier) && repeats.any(is_told)
         },
     },
     Known {
         reason: "a repeat of a refunded ID now says so, even if its payee declines it first",
         covers: |found| {
-            let answer =
-                found.run.iter().find(|seen| seen.what == found.what).map(|seen| &seen.value["result"]);
-            found.path.first().is_some_and(|it| it == "result")
-                && matches!(found.field(), "code" | "leg")
-                && answer.is_some_and(|it| {
-                    it["code"] == "refunded_before" && found.was_told(&it["id"], "refunded")
-                })
+            let is_first_refund = |it: &Json| it["outcome"] == "refunded" && it["code"] != "refunded_before";
+            let status = found.parent();
+            matches!(found.field(), "code" | "leg")
+                && status["code"] == "refunded_before"
+                && found.answers_for(&status["id"]).any(is_first_refund)
         },
     },
 ];
@@ -83,11 +89,18 @@ impl Difference<'_> {
         self.path.last().map_or("", |field| field)
     }
 
-    /// Whether an earlier answer gave that ID this outcome.
-    fn was_told(&self, id: &Json, outcome: &str) -> bool {
-        let mut earlier =
-            self.run.iter().take_while(|seen| seen.what != self.what).map(|seen| &seen.value["result"]);
-        earlier.any(|result| result["id"] == *id && result["outcome"] == outcome)
+    /// What has this field in the second run.
+    fn parent(&self) -> &Json {
+        let whole =
+            self.run.iter().find(|seen| seen.what == self.what).map_or(&Json::Null, |seen| &seen.value);
+        let steps = &self.path[..self.path.len().saturating_sub(1)];
+        steps.iter().fold(whole, |json, step| step.parse::<usize>().map_or(&json[step], |place| &json[place]))
+    }
+
+    /// The earlier ones.
+    fn answers_for(&self, id: &Json) -> impl Iterator<Item = &Json> {
+        let earlier = self.run.iter().take_while(|seen| seen.what != self.what);
+        earlier.map(|seen| &seen.value["result"]).filter(move |result| result["id"] == *id)
     }
 
     pub fn reason(&self) -> Option<&'static str> {
