@@ -9,7 +9,7 @@ Only the last of these was built. The others were judged by how long they leave 
 |---|---|---|
 | Pass deadlines only up to the offer's own | Up to an hour | Most deadlines are seconds away, so nearly all payments fail meanwhile |
 | Pass only times that the steady clock agrees with | Not at all | After a reboot that clock lacks the outage, so offers would be released late by as much, for days |
-| Bar each ID with its deadline | Not at all | It costs a row for each offer that runs out |
+| Bar each ID with its deadline and its details' hash | Not at all | It costs a row for each offer that runs out |
 
 Bars are pruned with the tries, once both clocks call them old. A floor then takes their place, so a clock that is set back revives nothing.
 

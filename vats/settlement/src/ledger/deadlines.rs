@@ -1,7 +1,7 @@
 //! The deadline of a payment with details, whose reference is `HASH~DEADLINE~details`.
 //!
 //! A bank may call such a payment off only if it can never commit, through any escrow, and whatever any clock says later. So it
-//! has the ledger *bar* that ID with that deadline. A bar shuts out nothing else, so a wrong clock does no lasting harm.
+//! has the ledger *bar* that ID with that deadline and hash. A bar shuts out nothing else, so a wrong clock does no lasting harm.
 //!
 //! A bank before version 0.8 has the ledger [pass] all deadlines up to its clock's time, by the floor of its [lines](super::dates).
 //! That floor counts until a bank says that it needs it no more.
@@ -20,8 +20,9 @@ use crate::{
 const ENDING: &str = "~details";
 const MOST_BARRED: usize = 1000;
 
-/// A deadline and an ID.
-pub(super) type Bar = (Time, String);
+/// A deadline, an ID, and the low half of the details' hash or else [`ANY_HASH`].
+pub(super) type Bar = (Time, String, u64);
+const ANY_HASH: u64 = 0;
 
 /// Every deadline up to either time is barred.
 #[record(compact)]
@@ -76,10 +77,16 @@ fn last_number(text: &[u8]) -> Option<u64> {
     str::from_utf8(text.rsplit(|byte| *byte == b'~').next()?).ok()?.parse().ok()
 }
 
+/// The low half, for a share that has a deadline.
+fn hash_of(share: &PackedShare) -> Option<u64> {
+    let digits = share.shown_bytes().rsplit(|byte| *byte == b'~').nth(2)?.last_chunk::<16>()?;
+    u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+}
+
 impl Ledger {
     #[inline(always)]
     pub(super) fn check_deadline(&self, share: &PackedShare) -> Result<(), Objection> {
-        if deadline_of(share).is_some_and(|deadline| self.has_passed(deadline, &share.id)) {
+        if deadline_of(share).is_some_and(|deadline| self.has_passed(deadline, share)) {
             let reason = Reason::new(Cause::Declined, "its deadline has passed by the ledger's clock");
             return Err(Objection::Declined(reason.at(share.moves[0].leg)));
         }
@@ -87,18 +94,19 @@ impl Ledger {
     }
 
     #[inline(never)]
-    fn has_passed(&self, deadline: Time, id: &Id) -> bool {
+    fn has_passed(&self, deadline: Time, share: &PackedShare) -> bool {
         let Floors { passed, pruned } = self.deadlines.floors();
+        let is_barred = |hash| self.deadlines.has_bar(&(deadline, share.id.to_string(), hash));
         passed.map_or(deadline < self.line_time(), |passed| deadline < now() || deadline <= passed)
             || deadline <= pruned
-            || self.deadlines.has_bar(&(deadline, id.to_string()))
+            || hash_of(share).into_iter().chain([ANY_HASH]).any(is_barred)
     }
 
-    pub(super) fn bar(&mut self, payments: &[(String, Time)]) -> Result<()> {
+    pub(super) fn bar(&mut self, payments: &[(String, Time, u64)]) -> Result<()> {
         self.check_open()?;
         ensure!(payments.len() <= MOST_BARRED, "name at most {MOST_BARRED} payments in one call");
-        payments.iter().try_for_each(|(id, _)| check_id(id))?;
-        let bars = payments.iter().map(|(id, deadline)| (*deadline, Id::of(id).to_string()));
+        payments.iter().try_for_each(|(id, ..)| check_id(id))?;
+        let bars = payments.iter().map(|(id, deadline, hash)| (*deadline, Id::of(id).to_string(), *hash));
         let mut bars = Vec::from_iter(bars.filter(|bar| !self.deadlines.has_bar(bar)));
         bars.sort_unstable();
         if !bars.is_empty() {
@@ -129,7 +137,7 @@ impl Ledger {
         let is_whole = self.is_whole();
         let old = self.deadlines.bars.iter().take_while(|(bar, ())| is_whole && bar.0 <= horizon);
         let old = Vec::from_iter(old.take(page_of(MOST_BARRED)).map(|(bar, ())| bar));
-        let Some(&(latest, _)) = old.last() else { return true };
+        let Some(&(latest, ..)) = old.last() else { return true };
         let floors = self.deadlines.floors();
         self.change_floors(Floors { pruned: floors.pruned.max(latest), ..floors });
         self.deadlines.bars.set_many(old.iter().map(|bar| (bar, None::<()>)));

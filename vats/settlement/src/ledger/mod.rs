@@ -738,12 +738,12 @@ impl Ledger {
         deadlines::pass(this, account).await
     }
 
-    /// For that vat. No payment with one of these IDs and its deadline gets a hold any more, whatever is restored. Returns whether
-    /// each has one already.
-    pub async fn bar_payments(this: Ref<Self>, payments: Vec<(String, Time)>) -> Result<Vec<bool>> {
+    /// For that vat. No payment with one of these IDs, its deadline and the low half of its hash (zero for any) gets a hold any
+    /// more, whatever is restored. Returns whether each ID has one with that deadline already.
+    pub async fn bar_payments(this: Ref<Self>, payments: Vec<(String, Time, u64)>) -> Result<Vec<bool>> {
         this.update(|ledger| ledger.bar(&payments))?;
         recorded(this).await.map_err(|error| crate::Cause::LedgerUnavailable.refusal(error.message()))?;
-        let sought = payments.into_iter().map(|(id, deadline)| (id, Sought::Deadline(deadline)));
+        let sought = payments.into_iter().map(|(id, deadline, _)| (id, Sought::Deadline(deadline)));
         tail!(Self::find_holds(this, Search::new(sought)))
     }
 

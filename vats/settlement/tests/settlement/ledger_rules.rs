@@ -401,7 +401,7 @@ fn a_bar_under_a_fast_clock_stops_its_own_payment_for_good_and_no_other() {
     world.run();
     world.skew_clock(market.banks[1], DAY_MS);
     let bars = [("x", deadline), ("held", deadline), ("held", Time(5)), ("y", deadline)];
-    let are_held = ledger.bar_payments(bars.map(|(id, it)| (id.to_owned(), it)).to_vec()).wait();
+    let are_held = ledger.bar_payments(bars.map(|(id, it)| (id.to_owned(), it, 0)).to_vec()).wait();
     assert_eq!(are_held, Ok(vec![false, true, false, false]));
     world.skew_clock(market.banks[1], 0);
     for id in ["x", "y"] {
@@ -412,12 +412,32 @@ fn a_bar_under_a_fast_clock_stops_its_own_payment_for_good_and_no_other() {
 }
 
 #[test]
+fn a_bar_with_a_hash_stops_only_the_payment_with_that_hash() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (deadline, backups) = (world.now() + Duration::from_secs(3000), back_up(&world, &market.banks[1..]));
+    market.ledgers[1]
+        .bar_payments(["x", "y"].map(|id| (id.to_owned(), deadline, 7)).to_vec())
+        .wait()
+        .unwrap();
+    restore(&world, &backups);
+    for (id, hash, code) in [("x", 7, Some(Cause::Declined)), ("y", 8, None)] {
+        let reference = Some(format!("{:016x}{hash:016x}~{}~details", 9, deadline.0));
+        let settlement = Settlement { reference, ..market.swap(id, 1) };
+        assert_eq!(market.escrow.settle(settlement).wait().unwrap().code, code);
+    }
+}
+
+#[test]
 fn a_pruned_bar_still_stops_its_payment_when_the_clock_is_set_back() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let (deadline, backups) = (world.now(), back_up(&world, &market.banks[1..]));
     market.ledgers[1].reopen_deadlines(deadline).wait().unwrap();
-    market.ledgers[1].bar_payments(["x", "y"].map(|id| (id.to_owned(), deadline)).to_vec()).wait().unwrap();
+    market.ledgers[1]
+        .bar_payments(["x", "y"].map(|id| (id.to_owned(), deadline, 0)).to_vec())
+        .wait()
+        .unwrap();
     for _ in 0..2 {
         world.advance(A_WHILE);
         market.prune_all();
@@ -510,7 +530,7 @@ fn a_recovering_ledger_answers_no_question_with_a_guess() {
     ask!(
         balance_after(1, 0),
         pass_deadlines(1,),
-        bar_payments([("x", 0)],),
+        bar_payments([("x", 0, 0)],),
         reopen_deadlines(0,),
         locate("west", none, 1)
     );

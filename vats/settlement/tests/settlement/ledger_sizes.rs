@@ -91,7 +91,10 @@ fn mix(seed: u64) {
             8 if !open.is_empty() => {
                 let (number, is_offer) = open[random.usize(..open.len())];
                 assert_eq!(ledger.is_incoming(2, format!("{number:0100}")).wait(), Ok(Some(!is_offer)));
-                assert_eq!(ledger.bar_payments(vec![(step.to_string(), Time(step))]).wait(), Ok(vec![false]));
+                assert_eq!(
+                    ledger.bar_payments(vec![(step.to_string(), Time(step), 0)]).wait(),
+                    Ok(vec![false])
+                );
                 let mut page = ledger.unended(None).wait().unwrap();
                 while page.next.is_some() {
                     page = ledger.unended(page.next).wait().unwrap();

@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Clearing, ClearingCalls, Direction, State, clearing, direction};
+use super::{Clearing, ClearingCalls, Direction, State, clearing, direction, identity::Terms};
 use crate::{
     PATIENCE, Page, answer, answer_if_served,
     bank::{Bank, THE_LEDGER, funds},
@@ -15,6 +15,15 @@ use crate::{
 /// The ledger's limit.
 pub(super) const MOST_BARRED: usize = 1000;
 const RETRY: Duration = Duration::from_secs(5);
+
+/// An ID, a deadline, and the low half of the details' hash, which spares other payers' payments.
+pub(super) type Bar = (String, Time, u64);
+/// An offer that a restore has lost has this too.
+pub(super) const ANY_HASH: u64 = 0;
+
+pub(super) fn bar_of(id: &str, terms: Terms) -> Bar {
+    (id.to_owned(), terms.deadline, terms.hash.1)
+}
 
 #[record]
 #[derive(Default)]
@@ -26,7 +35,7 @@ pub(super) struct Reopening {
 }
 
 /// Says of each whether the ledger has no hold for it. `None` from an earlier ledger.
-async fn ask_to_bar(bank: Ref<Bank>, payments: &[(String, Time)]) -> Result<Option<Vec<bool>>> {
+async fn ask_to_bar(bank: Ref<Bank>, payments: &[Bar]) -> Result<Option<Vec<bool>>> {
     let barring = bank.read(|it| it.place.party).call::<Vec<bool>>("bar_payments", (payments,));
     let are_held = answer_if_served(THE_LEDGER, PATIENCE, barring).await?;
     Ok(are_held.map(|all| all.into_iter().map(|it| !it).collect()))
@@ -46,8 +55,8 @@ pub(super) async fn check_ledger(bank: Ref<Bank>, account: u64) -> Result<()> {
     Ok(())
 }
 
-/// Takes IDs and deadlines. Says of each whether it can no longer be paid, unless the bank has its line by now.
-pub(super) async fn bar(bank: Ref<Bank>, account: u64, payments: &[(String, Time)]) -> Result<Vec<bool>> {
+/// Says of each payment whether it can no longer be paid, unless the bank has its line by now.
+pub(super) async fn bar(bank: Ref<Bank>, account: u64, payments: &[Bar]) -> Result<Vec<bool>> {
     let history = incarnation();
     catch_up(bank).await?;
     let (are_over, is_barred) = match ask_to_bar(bank, payments).await? {
@@ -62,7 +71,7 @@ pub(super) async fn bar(bank: Ref<Bank>, account: u64, payments: &[(String, Time
     Ok(are_over)
 }
 
-async fn ask_earlier_ledger(bank: Ref<Bank>, account: u64, payments: &[(String, Time)]) -> Result<Vec<bool>> {
+async fn ask_earlier_ledger(bank: Ref<Bank>, account: u64, payments: &[Bar]) -> Result<Vec<bool>> {
     #[record]
     struct Hold {
         id: String,
@@ -79,7 +88,10 @@ async fn ask_earlier_ledger(bank: Ref<Bank>, account: u64, payments: &[(String, 
         }
     }
     held.sort();
-    Ok(payments.iter().map(|(id, deadline)| *deadline <= passed && held.binary_search(id).is_err()).collect())
+    Ok(payments
+        .iter()
+        .map(|(id, deadline, _)| *deadline <= passed && held.binary_search(id).is_err())
+        .collect())
 }
 
 impl Clearing {
@@ -105,7 +117,7 @@ pub(super) async fn reopen(
             let entries = it.entries.get_many(&names);
             released.extend(names.into_iter().zip(entries).filter_map(|(name, entry)| {
                 let entry = entry.filter(|it| it.state == State::Released && it.terms.deadline > since)?;
-                (direction(&name) == Direction::In).then_some((name.0, entry.terms.deadline))
+                (direction(&name) == Direction::In).then(|| bar_of(&name.0, entry.terms))
             }));
             last = Some(key);
             if released.len() >= MOST_BARRED {

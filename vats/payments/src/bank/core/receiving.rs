@@ -186,12 +186,11 @@ pub(super) async fn answer(this: Ref<Clearing>, verdicts: &[Verdict]) -> Result<
 pub(super) async fn expire(this: Ref<Clearing>, names: &[Name]) -> Result<()> {
     let (bank, account, open) = this.read(|it| {
         let entries = names.iter().zip(it.entries.get_many(names));
-        let open = entries.filter_map(|(name, it)| {
-            Some((name.clone(), it.filter(|it| !it.state.is_end())?.terms.deadline))
-        });
+        let open =
+            entries.filter_map(|(name, it)| Some((name.clone(), it.filter(|it| !it.state.is_end())?.terms)));
         (it.bank, it.account, Vec::from_iter(open))
     });
-    let payments = Vec::from_iter(open.iter().map(|(name, deadline)| (name.0.clone(), *deadline)));
+    let payments = Vec::from_iter(open.iter().map(|(name, terms)| barring::bar_of(&name.0, *terms)));
     let are_over = barring::bar(bank, account.ok_or("the bank has no core")?, &payments).await?;
     let over = Vec::from_iter(open.into_iter().zip(are_over).filter(|it| it.1).map(|((name, _), _)| name));
     this.update(|it| {

@@ -273,7 +273,9 @@ async fn ask_ledger(
     // An earlier transfer may be on its way, from this history or from one that was lost.
     let mut is_sure = sendings == 0 && !vatkeep_sdk::kernel_may_have_lost_state();
     if !is_sure && terms.deadline < now() {
-        is_sure = match barring::bar(bank, terms.account, &[(name.0.clone(), terms.deadline)]).await {
+        // A lost history may have sent it with other details.
+        let bar = (name.0.clone(), terms.deadline, barring::ANY_HASH);
+        is_sure = match barring::bar(bank, terms.account, &[bar]).await {
             Ok(are_over) => are_over == [true],
             Err(_) => crate::bank::funds_if_any(bank, terms.account).await?.is_none(),
         };

@@ -99,7 +99,7 @@ impl Ledger {
             Act::Floor(_) => Life::Replaces("floor".to_owned()),
             Act::DeadlineFloors(_) => Life::Replaces("deadlines".to_owned()),
             Act::Bar(ref bars) if let Some(last) = bars.last() => Life::While {
-                subject: format!("bars {} {}", last.0.0, last.1),
+                subject: format!("bars {} {} {}", last.0.0, last.2, last.1),
                 is_kept: self.deadlines.has_bar(last),
                 needed_by: Needs::Nobody,
             },
