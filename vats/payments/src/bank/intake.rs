@@ -32,10 +32,29 @@ impl Bank {
         self.arriving.insert(key, &(self.arriving.get(key).map_or(1, |it| it.0 + 1), until));
     }
 
+    /// A repeat may overtake the first order, so that one's deadline is kept while any call is taking it.
+    pub(super) fn arrive_with(&mut self, key: &OrderKey, amount: i64, deadline: Option<Time>, until: Moment) {
+        if let Some(deadline) = deadline
+            && self.arriving.get(key).is_none_or(|it| it.1 <= Moment::now())
+        {
+            self.arriving_deadlines.insert(key, &(amount, deadline, until));
+        }
+        self.arrive(key, until);
+    }
+
+    /// The first order's payee may be unknown yet, so this may be no repeat, and gets no later deadline than its own.
+    fn deadline_for(&self, order: &Order) -> Option<Time> {
+        let first = self.arriving_deadlines.get(&order.key());
+        let first = first.filter(|(amount, _, until)| *amount == order.amount && Moment::now() < *until);
+        first.map(|it| it.1).into_iter().chain(order.deadline).min()
+    }
+
     pub(super) fn end_arrival(&mut self, key: &OrderKey, has_failed: bool) {
         if let Some((calls @ 2.., until)) = self.arriving.remove(key) {
-            self.arriving.insert(key, &(calls - 1, until));
-        } else if has_failed && !self.orders.contains(key) {
+            return self.arriving.insert(key, &(calls - 1, until));
+        }
+        self.arriving_deadlines.remove(key);
+        if has_failed && !self.orders.contains(key) {
             self.waits.remove(key);
         }
     }
@@ -131,7 +150,7 @@ pub(super) async fn draft(this: Ref<Bank>, order: &Order) -> Result<Kept> {
     let alias = if let Payee::Alias(alias) = &order.to { Some(alias.clone()) } else { None };
     let first =
         pending().filter(|it| (&it.payment.payee, it.payment.amount) == (&payment.payee, payment.amount));
-    let deadline = first.map_or(order.deadline, |it| it.payment.deadline);
+    let deadline = first.map_or_else(|| this.read(|bank| bank.deadline_for(order)), |it| it.payment.deadline);
     Ok(Kept { alias, ..Payment { name: order.name.clone(), deadline, ..payment }.into() })
 }
 
@@ -182,7 +201,7 @@ pub(super) async fn receive(
             bank.release_lots(this);
         }
         bank.spill(key);
-        bank.arrive(key, until);
+        bank.arrive_with(key, order.amount, order.deadline, until);
     });
     // None with details can take the ID from now on.
     let take = async |arrival| match this.read(|bank| bank.conflict_with_details(key)) {
@@ -271,7 +290,7 @@ async fn pay_as(this: Ref<Bank>, order: &Order, mut kept: Kept, arrival: Arrival
         && funds_if_any(this, order.account).await?.is_some();
     // Past its deadline it would be called expired, whatever had refunded its ID before.
     let is_unknown = || this.read(|bank| bank.order(key).is_none() && bank.repeat_of(order).is_none());
-    if order.deadline.is_some()
+    if order.deadline.or(kept.payment.deadline).is_some()
         && is_unknown()
         && id_state(this, key).await? == IdState::Refunded
         && is_unknown()

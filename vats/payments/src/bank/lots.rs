@@ -363,7 +363,7 @@ impl Bank {
         let (slip, progress) = (&lot.terms.slips[nth], &lot.progress[nth]);
         let (key, waits) = (slip.key(), slip.waits(progress));
         self.lots.index.remove(&slip.index_key());
-        self.arrive(&key, Moment(lot.terms.until));
+        self.arrive_with(&key, slip.amount, slip.deadline, Moment(lot.terms.until));
         if !waits.is_empty() {
             self.waits.insert(&key, &waits);
         }

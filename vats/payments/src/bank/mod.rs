@@ -119,6 +119,9 @@ pub struct Bank {
     /// How many calls are taking an order, and until when the last may store it.
     #[map(name = "arriving")]
     arriving: Map<OrderKey, (u32, Moment)>,
+    /// The amount and deadline that the first of those calls brought, and until when it may store them.
+    #[map(name = "arriving_deadlines")]
+    arriving_deadlines: Map<OrderKey, (i64, Time, Moment)>,
     /// IDs that have yet to end, and were given with several references. An escrow compares none, so only the line says which was paid.
     #[map(name = "contested")]
     contested: Map<OrderKey, ()>,
@@ -398,6 +401,7 @@ impl Vat for Bank {
             moves: hubs::Moves::default(),
             lots: Lots::default(),
             arriving: Map::new(),
+            arriving_deadlines: Map::new(),
             contested: Map::new(),
             cancelling: Map::new(),
             sendings: Map::new(),

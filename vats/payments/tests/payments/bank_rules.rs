@@ -303,6 +303,41 @@ fn a_repeat_keeps_the_first_deadline_however_it_names_its_payee() {
 }
 
 #[test]
+fn a_repeat_that_overtakes_a_look_up_keeps_the_first_deadline() {
+    for case in 0..4 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let repeat = if case < 2 { order("x", "bo@south", 1) } else { order_to("x", "south", 1, 1) };
+        let repeat = Order { deadline: (case % 2 == 0).then(|| world.now() + HOUR), ..repeat };
+        world.cut(scheme.kernels[0], scheme.centre.kernel);
+        for order in [Order { deadline: Some(world.now() + SECOND), ..order("x", "bo@south", 1) }, repeat] {
+            _ = scheme.banks[0].pay(order);
+            world.run();
+        }
+        world.advance(2 * SECOND);
+        world.heal();
+        assert_eq!(scheme.fates(["x"]), ["refunded expired"], "{case}");
+    }
+}
+
+#[test]
+fn an_offer_that_is_called_off_bars_no_other_payers_payment() {
+    let world = World::new();
+    let mut cores = cores::Cores::new(&world);
+    let Scheme { kernels, banks, .. } = cores.scheme;
+    let deadline = Some(world.now() + 300 * SECOND);
+    let first = Order { deadline, ..cores.order("p", "Bo", 100) };
+    _ = banks[0].pay(&first);
+    world.run();
+    world.skew_clock(kernels[1], 600_000);
+    world.advance(30 * SECOND);
+    world.skew_clock(kernels[1], 0);
+    assert_eq!(cores.look_up(1, "p")[0].0, State::Released);
+    let other = banks[2].pay(Order { account: 1, deadline, ..cores.order("p", "Cy", 7) });
+    assert_eq!(fate(cores.finish(other)), "committed");
+}
+
+#[test]
 fn a_queued_payment_outlasts_its_payees_full_disk() {
     let world = World::new();
     let scheme = Scheme::new(&world);
