@@ -169,13 +169,9 @@ impl<'a> Settlement<'a> {
         }
     }
 
-    fn was_full(&self, is_its: impl Fn(&Leg) -> bool) -> bool {
+    fn was_full(&self) -> bool {
         let (from_ms, until_ms) = self.span_ms();
-        self.record.was_full(
-            |full| self.legs.iter().any(|leg| leg.kernel() == full && is_its(leg)),
-            from_ms,
-            until_ms,
-        )
+        self.record.was_full(|full| self.legs.iter().any(|leg| leg.kernel() == full), from_ms, until_ms)
     }
 
     /// For each later wipe of its escrow, the kernels that were without their state at some time before that had recovered.
@@ -227,7 +223,7 @@ impl<'a> Settlement<'a> {
                     Some("busy") if error.message.contains("could not measure an outage") => {
                         self.may_have_been_late()
                     }
-                    Some("busy") => error.message.contains("disk") && self.was_full(|leg| leg.amount < 0),
+                    Some("busy") => error.message.contains("disk") && self.was_full(),
                     _ => false,
                 };
                 let claim = "a try is dropped only if a party cannot answer, and leaves nothing";
@@ -289,7 +285,6 @@ impl<'a> Settlement<'a> {
             let reason = told.reason.as_deref().unwrap_or_default();
             let called_for = reason == "timed out"
                 || reason.contains("insufficient")
-                || reason.contains("disk") && self.was_full(|_| true)
                 || reason.contains("has lost the reason") && self.was_recovering(self.home);
             verdict.require(Money, "a refund has a cause", called_for, example);
         }

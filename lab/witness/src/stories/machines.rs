@@ -211,7 +211,13 @@ pub async fn a_full_ledger(stage: &mut Stage) -> Result<()> {
     let ready = || async { (stage.readiness(C).await.ok()? == 200).then_some(()) };
     until("the ledger to find its space", ready).await?;
     let later = market.pay(site, "later", 3, 1).await?;
-    stage.expect(Money, "a full ledger declines new work", new.contains(&"refunded".into()), true);
+    let ends = ["Threw", "refunded"].map(|end| new.contains(&end.into()));
+    stage.expect(
+        Money,
+        "a full ledger turns new work away, and has none of it refunded",
+        ends,
+        [true, false],
+    );
     stage.expect(Money, "it finishes what it has begun", begun, vec!["committed".into(); OPEN as usize]);
     stage.expect(Money, "its books are right", got, [[-OPEN, OPEN], [-committed, committed]]);
     stage.expect(Money, "it takes new work once it has room", &*later, "committed");
