@@ -78,9 +78,7 @@ fn a_trap_costs_only_the_settlement_at_fault_and_not_its_id() {
         assert!(traps.get() > 1, "seed {seed}");
         restore(&world, &Vec::from_iter(backup.map(|it| (lost, it))));
         assert_eq!(market.balances(), expected, "seed {seed}");
-        sides
-            .iter()
-            .for_each(|&side| _ = world.upgrade(market.banks[side], "ledger", ledger::run, ()).unwrap());
+        sides.iter().for_each(|&side| world.upgrade(market.banks[side], "ledger", ledger::run, ()).unwrap());
         market.pay("poison 7", 1);
         market.assert_nothing_frozen();
     }
