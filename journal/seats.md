@@ -18,4 +18,4 @@ These were weighed by reading, and only the last was built.
 
 **A stopped pair gets `unavailable`,** and not `not_allowed`. A bank takes a lasting error to mean that nothing is being paid, and would end its queue.
 
-**What it does not do.** The check is by kernel. Two banks of one kernel can still be given each other's names by `admit` and `join`, though not by `enlist`, which compares the whole address.
+**At first the check was by kernel,** so two banks of one kernel could have each other's names. The hub now [asks the bank too](bugs/second-bank-paid-from-the-first-ones-ledger.md).

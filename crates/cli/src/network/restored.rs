@@ -117,14 +117,13 @@ impl Part<'_> {
             self.held.get("hub").filter(|_| file.has_hub_at(&vat.kernel) && vat.name == "escrow")
         {
             banks.extend(file.banks.iter().map(|it| it.name().clone()));
-            let members = vat_rows(&self.client, hub, "members").await?;
-            let members = members.iter().filter_map(|it| it[0].as_str().map(str::to_owned));
-            match self.wanted.vats[&"hub".to_owned()].admit_members {
-                true => banks.extend(members),
-                false => {
-                    strays.extend(members.filter(|it| !banks.contains(it)).map(|it| format!("the bank {it}")))
-                }
+            if self.wanted.vats[&"hub".to_owned()].admit_members {
+                let enlisted = vat_rows(&self.client, hub, "enlisted").await?;
+                banks.extend(enlisted.iter().filter_map(|it| it.as_str().map(str::to_owned)));
             }
+            let members = vat_rows(&self.client, hub, "members").await?;
+            let members = members.iter().filter_map(|it| it[0].as_str());
+            strays.extend(members.filter(|it| !banks.contains(*it)).map(|it| format!("the bank {it}")));
         }
         for connection in vat_rows(&self.client, root, "ledgers").await? {
             let name = &connection["ledger"];

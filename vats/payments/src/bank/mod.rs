@@ -986,6 +986,11 @@ impl Counter {
         }
     }
 
+    /// Any member may ask, since a hub does before the bank has joined it.
+    pub async fn ledger_address(this: Ref<Self>) -> Result<String> {
+        Bank::ledger_address(this.read(|counter| counter.bank)).await
+    }
+
     pub async fn find(this: Ref<Self>, alias: String, name: Option<String>) -> Result<(u64, Checked)> {
         called_by_hub(this).await?.read(|bank| bank.holder(&alias)?.check(name.as_deref()))
     }

@@ -1,7 +1,8 @@
 //! Which bank a hub pays for under each name.
 //!
 //! An *admission* only says who may have a name. It takes effect, and the bank is *seated*, once the escrow has said that the
-//! ledger of that name is on the bank's own kernel. An escrow never gives a name to another ledger, so that is asked once.
+//! ledger of that name is on the bank's own kernel, and the bank that it is its own. An escrow never gives a name to another
+//! ledger, so that is asked once.
 //! Nothing is paid, asked or told under a name, nor passed to its bank, but by a seat.
 
 use vatkeep_sdk::{granted, member, prelude::*};
@@ -9,7 +10,7 @@ use vatkeep_sdk::{granted, member, prelude::*};
 use super::{Hub, Note, Window, lists};
 use crate::{
     PATIENCE,
-    bank::{self, Counter},
+    bank::{self, Counter, CounterCalls},
     check_address, check_text,
     companion::{self, be_informed},
     for_now, has_code, heard,
@@ -22,10 +23,12 @@ pub(super) const MAX_NAME_BYTES: usize = 32;
 const NAMES_AT_ONCE: usize = 100;
 /// The most that an escrow looks up in one call.
 const HOMES_AT_ONCE: usize = 1000;
+/// How long a bank has to name its ledger, where a call can go on without that.
+const A_MOMENT: Duration = Duration::from_secs(1);
 
 const WRONG_LEDGER: Alarm = Alarm::new(
     "wrong_ledger",
-    "A bank was admitted under this name, whose ledger is on another kernel. The hub has stopped it. Admit it under its own name or expel it, and check that ledger's lines for payments that the bank has made.",
+    "A bank was admitted under this name, whose ledger is not its own. The hub has stopped it. Admit it under its own name or expel it, and check that ledger's lines for payments that the bank has made.",
 );
 
 #[section]
@@ -39,10 +42,16 @@ pub(super) struct Seats {
     /// The names and addresses that were expelled, whether or not they had come.
     #[map(name = "barred")]
     barred: Map<String, ()>,
+    /// The names of those that are admitted only because they asked.
+    #[map(name = "enlisted")]
+    pub enlisted: Map<String, ()>,
     /// The hub has yet to look through its admissions from this name on.
     unchecked: Option<String>,
     /// An escrow of version 0.7 gives no address, so every admission stands until it is upgraded.
     pub is_escrow_old: bool,
+    /// Each bank's answer to which ledger it has, and when it was asked. Its calls wait for the same one, and so keep their order.
+    #[map(name = "banks_ledgers")]
+    ledgers: Map<String, (Promise<String>, Moment)>,
 }
 
 /// How an admission stands, or would.
@@ -63,6 +72,18 @@ pub(super) fn is_beside(ledger: &str, bank: &str) -> bool {
     ledger.split('/').next() == bank.split('/').next()
 }
 
+fn counter_at(bank: &str) -> Ref<Counter> {
+    granted(bank, bank::GRANT)
+}
+
+/// Whether a ledger beside a bank is its own, by its answer. One that has yet to be upgraded cannot say, so any may be.
+fn is_own(ledger: &str, answer: Promise<String>) -> Option<bool> {
+    match answer.settled()? {
+        Ok(own) => Some(own == ledger),
+        Err(error) => (error.code() == Some(Code::NoSuchMethod)).then_some(true),
+    }
+}
+
 pub(super) fn check_name(name: &str) -> Result<()> {
     check_text("a member's name", name, MAX_NAME_BYTES)?;
     ensure!(!name.contains(['@', '~']), "a member's name cannot have @ or ~");
@@ -81,7 +102,7 @@ fn belongs_to(name: &str, ledger: &str) -> String {
 
 /// Payments that it has begun may yet end, so this is no lasting error.
 fn stopped(name: &str) -> Error {
-    let why = format_args!("the hub has stopped the bank `{name}`, since that ledger is on another kernel");
+    let why = format_args!("the hub has stopped the bank `{name}`, since that ledger is not its own");
     for_now("unavailable", why)
 }
 
@@ -94,6 +115,23 @@ impl Seats {
         self.names.get(bank)
     }
 
+    /// `None` until the bank has answered.
+    fn owns(&self, bank: &str, ledger: &str) -> Option<bool> {
+        if is_beside(ledger, bank) { is_own(ledger, self.ledgers.get(bank)?.0) } else { Some(false) }
+    }
+
+    /// Asks a bank that has no seat, unless it has answered or still may. Returns what there is to wait for.
+    fn ask(&mut self, bank: &str, home: &Home) -> Option<(Promise<String>, Moment)> {
+        let Home::At(ledger) = home else { return None };
+        if self.names.contains(bank) || self.owns(bank, ledger).is_some() {
+            return None;
+        }
+        let open = self.ledgers.get(bank).filter(|it| it.0.settled().is_none());
+        let asked = open.unwrap_or_else(|| (counter_at(bank).ledger_address(), Moment::now()));
+        self.ledgers.insert(bank, &asked);
+        Some(asked)
+    }
+
     fn unseat(&mut self, name: &str) {
         self.banks.remove(name).inspect(|bank| _ = self.names.remove(bank));
     }
@@ -102,6 +140,7 @@ impl Seats {
 impl Hub {
     /// With no bank, the name is expelled.
     pub(super) fn set_member(&mut self, name: &String, bank: Option<&String>) {
+        self.seats.enlisted.remove(name);
         if bank.is_some() && self.banks.get(name).as_ref() == bank {
             return;
         }
@@ -111,12 +150,14 @@ impl Hub {
         self.banks.insert(name, bank);
         self.names.insert(bank, name);
         [name, bank].into_iter().for_each(|it| _ = self.seats.barred.remove(it));
+        self.seats.ledgers.remove(bank);
         self.seats.check_from(name);
     }
 
     fn end_admission(&mut self, name: &str) -> Option<String> {
         let bank = self.banks.remove(name)?;
         self.names.remove(&bank);
+        self.seats.enlisted.remove(name);
         self.seats.unseat(name);
         WRONG_LEDGER.clear(name);
         Some(bank)
@@ -142,10 +183,17 @@ impl Hub {
         self.names.get(bank).or_else(|| self.former.get(bank))
     }
 
-    /// Seats or stops the bank that is admitted under a name, by what the escrow has said of that.
+    /// Seats or stops the bank that is admitted under a name, by what it and the escrow have said.
     fn seat(&mut self, name: &String, home: &Home) {
+        self.seats.is_escrow_old = *home == Home::Unsaid;
         let Some(bank) = self.banks.get(name) else { return };
-        if matches!(home, Home::Unsaid) || home.is_beside(&bank) {
+        let is_own = match home {
+            Home::At(ledger) => self.seats.owns(&bank, ledger),
+            Home::Nowhere => Some(false),
+            Home::Unsaid => Some(true),
+        };
+        let Some(is_own) = is_own else { return };
+        if is_own {
             self.seats.banks.insert(name, &bank);
             self.seats.names.insert(&bank, name);
             return;
@@ -157,12 +205,20 @@ impl Hub {
     }
 
     /// `homes` are those of the name, and of the bank's last name.
-    fn admission(&self, name: &str, bank: &str, homes: [&Home; 2]) -> Admission {
-        let last = self.last_name(bank).filter(|it| it != name && homes[1].is_beside(bank));
-        match (homes[0], last, self.banks.get(name)) {
-            (Home::At(ledger), ..) if !is_beside(ledger, bank) => {
-                Admission::Refused(belongs_to(name, ledger))
-            }
+    fn admission(
+        &self,
+        name: &str,
+        bank: &str,
+        homes: &[Home],
+        answer: Option<Promise<String>>,
+    ) -> Admission {
+        let may_own = |home: &Home| {
+            matches!(home, Home::At(ledger)
+                if is_beside(ledger, bank) && answer.and_then(|it| is_own(ledger, it)) != Some(false))
+        };
+        let last = self.last_name(bank).filter(|it| it != name && may_own(&homes[1]));
+        match (&homes[0], last, self.banks.get(name)) {
+            (home @ Home::At(ledger), ..) if !may_own(home) => Admission::Refused(belongs_to(name, ledger)),
             (.., Some(admitted)) if admitted == bank => Admission::Admitted,
             // Its open payments, and its customers' aliases at other banks, go by that name.
             (_, Some(last), _) => {
@@ -242,27 +298,42 @@ pub(super) async fn homes(hub: Ref<Hub>, names: &[String]) -> Result<Vec<Home>> 
     Ok(homes)
 }
 
-/// Seats or stops the banks of these names. Returns their ledgers' homes.
+/// Seats or stops the banks of these names, but for those that have had a moment and not answered. Returns their ledgers' homes.
 async fn check(hub: Ref<Hub>, names: &[String]) -> Result<Vec<Home>> {
     let homes = homes(hub, names).await?;
-    hub.update(|hub| {
-        names.iter().zip(&homes).for_each(|(name, home)| hub.seat(name, home));
-        homes.first().inspect(|it| hub.seats.is_escrow_old = **it == Home::Unsaid);
+    let asked = hub.update(|hub| {
+        let ask = |(name, home): (&String, _)| hub.seats.ask(&hub.banks.get(name)?, home);
+        Vec::from_iter(names.iter().zip(&homes).filter_map(ask))
     });
+    let (answers, until): (Vec<_>, Vec<_>) =
+        asked.into_iter().map(|(it, at)| (it, at + A_MOMENT)).filter(|it| Moment::now() < it.1).unzip();
+    if let Some(until) = until.into_iter().max() {
+        _ = timeout_at(until, join_all(&answers)).await;
+    }
+    hub.update(|hub| names.iter().zip(&homes).for_each(|(name, home)| hub.seat(name, home)));
     Ok(homes)
 }
 
-/// Fails unless the ledger of that name is beside the bank, or has yet to be connected.
+/// Fails unless the ledger of that name is the bank's own, or has yet to be connected.
 async fn check_pair(hub: Ref<Hub>, name: &String, bank: &str) -> Result<()> {
-    match &check(hub, std::slice::from_ref(name)).await?[0] {
+    let home = homes(hub, std::slice::from_ref(name)).await?.remove(0);
+    if let Some((answer, _)) = hub.update(|hub| hub.seats.ask(bank, &home)) {
+        _ = timeout(PATIENCE, answer).await;
+    }
+    hub.update(|hub| hub.seat(name, &home));
+    match &home {
         // Ledgers are often connected together, so the others need not each wait for this.
         Home::At(_) if hub.read(|hub| hub.seats.name_of(bank).as_ref() == Some(name)) => {
             hub.update(|hub| hub.seats.check_from(""));
             Ok(())
         }
-        Home::At(ledger) if !is_beside(ledger, bank) => {
-            // An error would take the alarm back with its crank.
-            sleep(Duration::ZERO).await;
+        Home::At(ledger) => {
+            match hub.read(|hub| hub.seats.owns(bank, ledger)) {
+                Some(true) => return Ok(()),
+                // An error would take the alarm back with its crank.
+                Some(false) => sleep(Duration::ZERO).await,
+                None => return Err(crate::silent(name)),
+            }
             Err(if hub.read(|hub| hub.names.contains(bank)) { stopped(name) } else { not_admitted(bank) })
         }
         _ => Ok(()),
@@ -321,7 +392,7 @@ pub(super) fn seated(hub: Ref<Hub>, name: &str) -> Result<Ref<Counter>> {
     check_text("a bank's name", name, MAX_NAME_BYTES).map_err(|it| refusal("no_bank", it.message()))?;
     let bank = hub.read(|hub| hub.seats.banks.get(name));
     let bank = bank.ok_or_else(|| refusal("no_bank", format!("the hub has no member `{name}`")))?;
-    Ok(granted(&bank, bank::GRANT))
+    Ok(counter_at(&bank))
 }
 
 /// Seats those of these names' banks that can be. It waits only if some are not.
@@ -356,9 +427,16 @@ pub(super) async fn admissions(hub: Ref<Hub>, pairs: &[(String, String)]) -> Res
         Vec::from_iter(pairs.iter().flat_map(both))
     });
     let homes = homes(hub, &names).await?;
+    let ask = |((name, bank), homes): (&(String, String), &[Home])| {
+        let is_seated = hub.read(|hub| hub.seats.name_of(bank).as_ref() == Some(name));
+        (!is_seated && homes.iter().any(|it| it.is_beside(bank)))
+            .then(|| counter_at(bank).with_expiry(PATIENCE).ledger_address())
+    };
+    let answers = Vec::from_iter(pairs.iter().zip(homes.chunks(2)).map(ask));
+    _ = timeout(A_MOMENT, join_all(&Vec::from_iter(answers.iter().flatten().copied()))).await;
     Ok(hub.read(|hub| {
-        let all = pairs.iter().zip(homes.chunks(2));
-        all.map(|((name, bank), homes)| hub.admission(name, bank, [&homes[0], &homes[1]])).collect()
+        let all = pairs.iter().zip(homes.chunks(2)).zip(&answers);
+        all.map(|(((name, bank), homes), answer)| hub.admission(name, bank, homes, *answer)).collect()
     }))
 }
 

@@ -136,7 +136,8 @@ impl Companion for Hub {
                 self.set_member(&name, None);
             }
             Note::Enlisted(name, bank) if self.is_open_to(&name, &bank) => {
-                self.set_member(&name, Some(&bank))
+                self.set_member(&name, Some(&bank));
+                self.seats.enlisted.insert(&name, &());
             }
             Note::Enlisted(..) => {}
             Note::Revoke(reader) => self.revoked.insert(&reader, &()),
@@ -244,7 +245,7 @@ impl Hub {
         vatkeep_sdk::address()
     }
 
-    /// Lets the bank at this address pay from the ledger that the escrow connects under this name, if that is on its kernel.
+    /// Lets the bank at this address pay from the ledger that the escrow connects under this name, if that is its own.
     pub async fn admit(this: Ref<Self>, ledger: String, bank: String) -> Result<()> {
         members::admit(this, &ledger, &bank).await
     }
@@ -287,6 +288,14 @@ impl Hub {
         be_informed(this).await?;
         Ok(this
             .read(|hub| Page::of(hub.banks.iter_after(after.as_ref()).map(|it| (it.0.clone(), it)), limit)))
+    }
+
+    /// For `vatkeep apply`: the names of the members that were admitted for the asking.
+    pub async fn enlisted(this: Ref<Self>, after: Option<String>) -> Result<Page<String, String>> {
+        be_informed(this).await?;
+        Ok(this.read(|hub| {
+            Page::of(hub.seats.enlisted.iter_after(after.as_ref()).map(|(it, ())| (it.clone(), it)), None)
+        }))
     }
 
     /// Closes the open window, which has this number, at every hub of the scheme. A repeat gives the same answer.

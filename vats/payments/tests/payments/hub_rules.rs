@@ -263,3 +263,67 @@ fn a_queued_payment_has_its_deadline_at_the_escrow_and_not_just_the_time_that_wa
         assert_eq!(fate, if is_late { "refunded expired" } else { "committed" });
     }
 }
+
+#[test]
+fn a_kernels_second_bank_cannot_pay_from_the_first_ones_ledger_and_can_be_given_its_own_name() {
+    for (is_connected, is_away) in [(true, false), (true, true), (false, false)] {
+        let world = World::new();
+        let open = Open::new(&world);
+        let ((centre, escrow, hub), kernel) = (open.centres[0], open.members[0].0);
+        let ledger = open_ledger(&world, open.directory, kernel, "SEK");
+        let bank = world.deploy::<Bank>(kernel, "second", bank::run, (ledger.reference(),));
+        bank.set_aliases(vec![alias("shop", 3, "Shop")]).wait().unwrap();
+        let admit = |name| hub.admit(name, kernel.address_of("second")).wait().map_err(code);
+        [bank, open.members[1].2].iter().for_each(|it| it.join(&open.hubs()[0]).wait().unwrap());
+        open.admit(0, "payee", 1).and(open.connect(0, "payee", 1)).unwrap();
+        connect(escrow, "second", ledger);
+        is_connected.then(|| open.connect(0, "first", 0).unwrap());
+        is_away.then(|| world.cut(centre, kernel));
+        let is_admitted = admit("first").is_ok();
+        world.heal();
+        (!is_connected).then(|| open.connect(0, "first", 0).unwrap());
+
+        let stopped = if is_admitted { "later: unavailable" } else { "error: not_allowed" };
+        assert_eq!(fate(bank.pay(order_to("x", "payee", 2, 5)).wait()), stopped);
+        assert_ne!(fate(open.members[1].2.pay(order("y", "shop@first", 5)).wait()), "committed");
+        assert_eq!((is_admitted, open.gain(0, 1), open.gain(0, 3)), (is_away || !is_connected, 0, 0));
+        assert_eq!(alarms(&world, centre).len(), usize::from(is_admitted));
+
+        admit("second").unwrap();
+        assert_eq!(fate(bank.pay(order_to("z", "second", 2, 5)).wait()), "committed");
+        assert_eq!(
+            (ledger.balance(1).wait().unwrap().balance, alarms(&world, centre)),
+            (OPENING - 5, vec![])
+        );
+    }
+}
+
+#[test]
+fn a_restored_hub_knows_which_members_only_asked() {
+    let world = World::new();
+    let open = Open::new(&world);
+    let (kernel, _, hub) = open.centres[0];
+    let backup = world.backup(kernel);
+    hub.admit_members(true).wait().unwrap();
+    open.admit(0, "k3", 0).unwrap();
+    (0..4).for_each(|member| open.enlist(member, 0).unwrap());
+    open.admit(0, "k5", 2).unwrap();
+    hub.expel("k6").wait().unwrap();
+    world.restore(kernel, &backup);
+    world.advance(A_WHILE);
+    assert_eq!(hub.enlisted(None).wait().unwrap().rows, ["k4"]);
+}
+
+#[test]
+#[should_panic(expected = "it blames an account")]
+fn known_issue_the_escrow_gives_a_voided_id_the_code_no_account() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let queue = Some(Queueing { deadline: world.now() + A_WHILE, priority: 0 });
+    scheme.banks[0].pay(Order { queue, ..order_to("x", "south", 1, 2 * OPENING) }).wait().unwrap();
+    assert_eq!(fate(scheme.banks[0].cancel(1, "x").wait()), "refunded cancelled");
+    let payer = Side { ledger: "north".into(), account: 1 };
+    let status = scheme.centre.escrow.call::<settlement::Status>("status_of", ("x", payer));
+    let code = status.wait().unwrap().code;
+    assert_ne!(code, Some(settlement::Cause::NoAccount), "it blames an account");
+}
