@@ -15,6 +15,7 @@ use super::dropped::{Pass, Wanted};
 use super::file::{self, NetworkFile, Reference};
 use super::given::{self, Call, Given};
 use super::origin::{Source, Standing};
+use super::scheme::MANDATE_REFERENCE;
 use super::{Apply, Report};
 use crate::files;
 use crate::operator::{Operator, ask};
@@ -286,6 +287,10 @@ impl<'a> Part<'a> {
         let (label, path) = (&reference.name, self.path(reference));
         let may_exist = source.is_vat_older() || (written.is_some() && !self.has_deployed(&reference.vat));
         let standing = match source.standing() {
+            Standing::Revoked if self.is_another_mandate(label, &source) => Standing::Stale,
+            standing => standing,
+        };
+        let standing = match standing {
             Standing::Made(_) if self.is_to_be_mended(reference, &source).await? => Standing::Stale,
             Standing::Stale | Standing::Unknown if !self.may_call(reference, &source).await? => return Ok(()),
             standing => standing,
@@ -385,6 +390,12 @@ impl<'a> Part<'a> {
         }
         self.held.insert(label, url);
         Ok(())
+    }
+
+    /// No file can rename a bank's reference, so a mandate of another name makes another. Its ledger refuses one that is revoked.
+    fn is_another_mandate(&self, label: &str, source: &Source<'_>) -> bool {
+        label == MANDATE_REFERENCE
+            && self.given.calls.get(label).is_some_and(|it| it.args[0] != source.args[0])
     }
 
     /// An item that fails is waited for, and not tried again. The others go on.

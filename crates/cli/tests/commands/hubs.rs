@@ -259,6 +259,39 @@ async fn apply_asks_before_it_expels_a_bank_or_undoes_a_change_by_hand() {
 }
 
 #[tokio::test]
+async fn apply_makes_the_files_mandate_though_the_one_that_it_had_made_before_is_revoked() {
+    let scheme = Scheme::new().await;
+    let (north, text) = (scheme.at(BANKS[0]), file(&[(3, 1), (4, 2), (5, 1)]));
+    north.ok(r#"call ledger revoke_mandate '"hub"'"#).await;
+    north.put("network.toml", text.replace("limit = 1000000", "limit = 5"));
+    let ran = north.run("apply network.toml --yes").await;
+    assert!(ran.code == Some(3) && ran.out.contains("has been revoked"), "{ran:#?}");
+
+    north.put("network.toml", text.replacen("currency", "mandate = 'scheme'\ncurrency", 1));
+    north.ok("apply network.toml --yes").await;
+    assert_eq!(scheme.pay(BANKS[0], "x", BANKS[1]).await, json!(["committed", null]));
+}
+
+#[tokio::test]
+async fn apply_names_a_bank_that_a_forgotten_file_gave_a_restored_hub_which_admits_members() {
+    let scheme = Scheme::new().await;
+    let (hub, banks) = (scheme.at(HUBS[0]), [(3, 1), (4, 2), (5, 1)]);
+    let apply = async |banks: &[(usize, usize)]| {
+        hub.put("network.toml", file(banks).replace("[[hub]]\n", "[[hub]]\nadmit_members = true\n"));
+        hub.run("apply network.toml --yes").await
+    };
+    assert_eq!(apply(&banks[..2]).await.code, Some(0));
+    hub.ok("backup hub.backup").await;
+    assert_eq!(apply(&banks).await.code, Some(0));
+    scheme.0.kill(HUBS[0]);
+    hub.ok("restore hub.backup --new-incarnation --yes").await;
+    scheme.restart(HUBS[0]).await;
+    hub.until("call escrow recovery", r#""open":true"#).await;
+    let ran = apply(&banks[..2]).await;
+    assert!(ran.code == Some(3) && ran.out.contains("may have: the bank k5"), "{ran:#?}");
+}
+
+#[tokio::test]
 async fn a_hub_admits_a_thousand_banks_that_have_yet_to_start_and_a_mistake_names_its_line() {
     let mut shop = Workshop::new();
     let (at, directory) = (shop.init("hub").await, shop.init("directory").await);
