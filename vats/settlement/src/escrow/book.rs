@@ -116,8 +116,7 @@ impl Escrow {
             |it: &Reason| it.code == Cause::RefundedBefore && *it != Why::RefundedBefore.into();
         attempt.id_per_payer
             && self.retention.may_have_forgotten(attempt.id.date().or_else(|| attempt.id.date_as_request()))
-            && (attempt.owner().is_some_and(|it| it.escrow == self.name)
-                || attempt.reason().is_some_and(|it| was_refunded(it)))
+            && (attempt.owner().is_some() || attempt.reason().is_some_and(|it| was_refunded(it)))
     }
 
     /// The other try here that has its ID and its first payer, and differs in `id_per_payer`.

@@ -457,3 +457,24 @@ fn no_member_or_client_changes_or_learns_what_is_not_its_own() {
             .for_each(|(right, wrong)| assert_eq!(right, wrong, "seed {seed}"));
     }
 }
+
+#[test]
+fn a_forgotten_repeat_of_another_escrows_payment_is_not_listed_again() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (spare, id) = (market.spare(), crate::lines::dated(&world, 1));
+    let pay = |through: &Market<'_>| {
+        let terms = Settlement { id_per_payer: true, ..through.swap(&id, 1) };
+        assert_eq!(through.escrow.settle(terms).wait().unwrap().outcome, Outcome::Committed);
+    };
+    let outcomes = |after: Option<Cursor>| market.escrow.outcomes(after, Some(1000), None).wait().unwrap();
+    pay(&spare);
+    pay(&market);
+    let first = outcomes(None);
+    assert_eq!(first.rows.iter().filter(|it| it.id == id).count(), 1);
+    world.advance(A_WHILE);
+    market.escrow.keep_for(0).wait().unwrap();
+    while !market.escrow.prune(first.next.as_ref().unwrap()).wait().unwrap().done {}
+    pay(&market);
+    assert_eq!(outcomes(first.next).rows, []);
+}
