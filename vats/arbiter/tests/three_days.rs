@@ -633,3 +633,51 @@ fn the_party_of_a_refused_try_has_no_say_over_other_legs_after_a_restore_from_an
         assert_eq!(buyer.release().wait(), Ok(()), "{steps}");
     }
 }
+
+/// A client's own vat.
+mod client {
+    use vatkeep_sdk::prelude::*;
+    use vatkeep_settlement::{Desk, DeskCalls, Settlement};
+
+    vat!(Client);
+
+    #[object]
+    pub struct Client {
+        resolvers: Vec<Resolver<()>>,
+    }
+
+    impl Vat for Client {
+        fn start(_: Args) -> Result<Ref<Self>> {
+            Ok(Ref::new(Self { resolvers: Vec::new() }))
+        }
+    }
+
+    #[methods]
+    impl Client {
+        pub fn open_deal(&mut self, desk: Ref<Desk>, settlement: Settlement) {
+            let (when, resolver) = Promise::open();
+            self.resolvers.push(resolver);
+            _ = desk.settle(Settlement { when: Some(when.cast()), ..settlement });
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the name is taken")]
+fn known_issue_an_arbiter_adopts_a_clients_deal_that_names_it() {
+    use client::ClientCalls;
+    let world = World::new();
+    let (sale, [kernel]) = (Sale::open(&world), world.kernels());
+    let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
+    let legs = vec![Leg::new(teller("east"), 1, -1), Leg::new(teller("west"), 1, 1)];
+    let client = world.deploy::<client::Client>(kernel, "client", client::run, ());
+    let (backup, id) = (world.backup(kernel), vatkeep_settlement::deal_id("bell", &[7]));
+    let (when_from, note) = (Some(sale.kernels[0].address_of("arbiter")), Some(vec![7].into()));
+    let terms = Settlement { when_from, note, ..Settlement::new(&id, legs) };
+    client.open_deal(sale.escrow.desk().wait().unwrap(), terms).wait().unwrap();
+    world.run();
+    assert!(sale.escrow.status(id).wait().unwrap().unwrap().funded);
+    world.restore(kernel, &backup);
+    world.advance(Duration::from_secs(60));
+    assert!(sale.arbiter.deal("bell").wait().is_err(), "the name is taken");
+}

@@ -64,6 +64,11 @@ impl Stranger {
         granted::<Door>(&self.ledger, wire::GRANT).call("exchange", (name, batch))
     }
 
+    pub async fn give_book(this: Ref<Self>, page: Bytes) -> Result<Option<String>> {
+        let agent = granted::<LedgerAgent>(&this.read(|it| it.ledger.clone()), "party");
+        agent.put_back("east", agent.greet("east", 0).await?.epoch, page, 0).await
+    }
+
     /// Returns all that it has learnt.
     pub async fn carry_out(this: Ref<Self>, deed: Deed) -> String {
         let (ledger, directory) = this.read(|it| (it.ledger.clone(), it.directory.clone()));
@@ -544,5 +549,114 @@ fn a_recovering_ledger_answers_no_question_with_a_guess() {
     for method in source.split("pub fn ").skip(1).filter_map(|rest| rest.split('(').next()) {
         let is_known = asked.contains(&method) || others.split(' ').any(|it| it == method);
         assert!(is_known, "say what `{method}` answers while the ledger recovers");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is stored")]
+fn known_issue_a_refused_member_still_has_its_refunds_stored() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, (kernel, stranger)) = (market.ledgers[0], market.stranger("escrow"));
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    join(stranger, "own");
+    ledger.refuse(kernel.id().to_string()).wait().unwrap();
+    let stored = || stranger.carry_out(Deed::Other(11, "east".into(), 0)).wait().unwrap();
+    let before = stored();
+    assert_eq!(send(stranger, &[reserve(1, share("a", 2, 5), Some(1000))]).len(), 1);
+    assert_eq!(stored(), before, "it is stored");
+}
+
+#[test]
+#[should_panic(expected = "the declined credit was made")]
+fn known_issue_an_escrow_can_commit_a_hold_that_was_being_screened_in_a_backup() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, (_, stranger)) = (market.ledgers[0], market.stranger("escrow"));
+    market.stranger_at(market.banks[0], "hook");
+    let (hook, credits) = (market.banks[0].address_of("hook"), Accounts::all());
+    ledger.screen(Screening { hook, credits, debits: Accounts(Vec::new()) }).wait().unwrap();
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    join(stranger, "own");
+    send(stranger, &[reserve(1, share("a", 2, 5), Some(60_000))]);
+    let backups = back_up(&world, &market.banks[..1]);
+    stranger.carry_out(Deed::Vote("east".into(), 1)).wait().unwrap();
+    assert_eq!((market.open_holds(0), ledger.balance(2).wait().unwrap().balance), (0, OPENING));
+    restore(&world, &backups);
+    let book = [Booked::End { number: 1, end: End::Committed, tag: [0; 8] }];
+    _ = stranger.give_book(pack_page(&book, &Default::default())).wait();
+    ledger.open_without(&recovery(ledger).waits_for[0].party).wait().unwrap();
+    assert_eq!(ledger.balance(2).wait().unwrap().balance, OPENING, "the declined credit was made");
+}
+
+/// The calls are those of a bank that gives up its order and forgets it, and is then upgraded.
+#[test]
+#[should_panic(expected = "it was paid after its deadline had been passed")]
+fn known_issue_an_order_that_was_given_up_under_a_fast_clock_commits_once_its_ledger_reopens() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, deadline) = (market.ledgers[0], world.now() + Duration::from_secs(3000));
+    world.cut(market.hub, market.banks[0]);
+    let settling = market.escrow.settle(market.with_deadline("x", deadline));
+    world.skew_clock(market.banks[0], DAY_MS);
+    assert!(ledger.pass_deadlines(1).wait().unwrap() > deadline && market.open_holds(0) == 0);
+    world.skew_clock(market.banks[0], 0);
+    ledger.reopen_deadlines(world.now()).wait().unwrap();
+    world.heal();
+    let outcome = settling.wait().unwrap().outcome;
+    assert_eq!(outcome, Outcome::Refunded, "it was paid after its deadline had been passed");
+}
+
+#[test]
+#[should_panic(expected = "it stays closed")]
+fn known_issue_two_books_that_each_overflow_one_account_block_each_other() {
+    assert!(reopens_after_round_trips_of(1 << 61));
+    assert!(reopens_after_round_trips_of(1 << 62), "it stays closed");
+}
+
+fn reopens_after_round_trips_of(amount: i64) -> bool {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let spare = market.spare();
+    market.ledgers.iter().for_each(|it| _ = it.open_accounts(9, 1, 0, Some(true)).wait().unwrap());
+    let backups = back_up(&world, &market.banks[..1]);
+    for id in ["a", "b", "c"] {
+        for (through, amount) in [(&market.market, amount), (&spare, -amount)] {
+            let legs =
+                vec![Leg::new(through.tellers[0], 9, amount), Leg::new(through.tellers[1], 9, -amount)];
+            let status = through.escrow.settle(Settlement::new(id, legs)).wait().unwrap();
+            assert_eq!(status.outcome, Outcome::Committed);
+        }
+    }
+    restore(&world, &backups);
+    world.advance(10 * A_WHILE);
+    recovery(market.ledgers[0]).open
+}
+
+#[test]
+#[should_panic(expected = "it stays closed")]
+fn known_issue_a_backup_is_too_old_for_a_hold_that_outlasted_a_prune_and_was_then_dropped() {
+    for prunes in [false, true] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        world.cut(market.hub, market.banks[1]);
+        market.escrow.settle(Settlement {
+            may_wait: true,
+            timeout_ms: Some(30_000),
+            ..market.swap("old", 1)
+        });
+        let legs = vec![Leg::new(market.tellers[0], 2, -1), Leg::new(market.tellers[0], 3, 1)];
+        market.escrow.settle(Settlement::new("later", legs)).wait().unwrap();
+        world.advance(Duration::from_secs(1));
+        prunes.then(|| market.prune_all());
+        assert_eq!(market.open_holds(0), 1);
+        let backups = back_up(&world, &market.banks[..1]);
+        world.advance(Duration::from_secs(40));
+        world.heal();
+        world.run();
+        restore(&world, &backups);
+        let recovery = recovery(market.ledgers[0]);
+        assert!(recovery.open || prunes);
+        assert!(recovery.open, "it stays closed: {recovery:?}");
     }
 }
