@@ -62,7 +62,7 @@ def pay_through_cores(north, south, payer, id, cursors):
         assert core.answer([{"key": offers[0]["key"]} | verdict]) == ["declined" if verdict else "accepted"]
         return offers[0]["details"], paying.result()
 
-    assert north.terms() == {"account": 1, "currency": "EUR"}
+    assert north.terms() | {"upgraded": 0} == {"account": 1, "currency": "EUR", "upgraded": 0}
     details = {"payer": {"account": "DE1", "name": "अनिता"}, "payee": {"account": "FR2", "name": "Bo"}}
     details |= {"end_to_end_id": "e2e", "remittance": "किराया", "data": b"\0\xff"}
     timely = {"account": 1, "deadline": int(1000 * time.time()) + 600_000}

@@ -75,7 +75,7 @@ pub struct CorePayment {
     pub reason: Option<String>,
     pub details: Option<Details>,
     /// A restore has lost them, and the other bank has yet to say whether it has them.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_details: bool,
 }
 
