@@ -118,6 +118,24 @@ fn a_core_can_decline_a_return_with_any_code() {
 }
 
 #[test]
+fn a_restored_bank_fetches_the_details_of_a_return_that_no_core_was_offered() {
+    for bank in [0, 2] {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let (south, order) = (cores.books[1].core, Order { account: 1, ..cores.order("p", "Bo", 100) });
+        assert_eq!(fate(cores.finish(cores.scheme.banks[bank].pay(order))), "committed");
+        cores.check();
+        let backups = cores.scheme.back_up(SOUTH);
+        let back = cores.finish(south.return_payment(give_back(&world, "p", None))).unwrap();
+        let before = cores.look_up(1, &back.id);
+        assert!(matches!(before[..], [(State::Committed, Some(_))]), "{before:?}");
+        cores.scheme.restore(&backups);
+        assert_eq!((cores.check(), cores.look_up(1, &back.id)), (0, before), "{bank}");
+        assert_eq!((cores.look_up(0, &back.id), cores.books[0].verdicts.len()), (vec![], 0));
+    }
+}
+
+#[test]
 fn a_return_of_a_return_does_not_carry_that_ones_data() {
     let world = World::new();
     let mut cores = Cores::new(&world);

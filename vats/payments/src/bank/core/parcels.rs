@@ -3,7 +3,7 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Clearing, ClearingCalls, Details, Direction, Entry, Name, Terms,
+    Clearing, ClearingCalls, Details, Direction, Entry, Name, State, Terms,
     details::hash_of,
     direction,
     feed::Booking,
@@ -106,11 +106,22 @@ impl Clearing {
         }
     }
 
+    /// For a return that no core is offered. It is paid all the same, and its sender may need its details after a restore.
+    pub(super) fn keep_copy(&mut self, parcel: &mut Parcel, name: &Name, terms: Terms, details: &[u8]) {
+        let name = &name_of_copy(name);
+        if self.entries.get(name).is_none() {
+            // In this state nothing more is done for it, and it is pruned with its parcel.
+            let (state, details) = (State::Committed, parcel.add(name, details));
+            self.entries.insert(name, &Entry { terms, state, details, ..Entry::default() });
+        }
+    }
+
     /// For the other bank. Only one that has the payment's line knows its terms.
     pub(super) fn lend(&self, wanted: &[(String, Terms, Direction)]) -> Result<Vec<Option<Bytes>>> {
         let lent = Vec::from_iter(wanted.iter().sliced().map(|(id, terms, side)| {
-            let entry = self.entries.get(&terms.name(id, *side)).filter(|it| it.terms.hash == terms.hash)?;
-            self.with_details(entry.details, |it| Bytes::from(it))
+            let name = terms.name(id, *side);
+            let entry = self.entries.get(&name).or_else(|| self.entries.get(&name_of_copy(&name)));
+            self.with_details(entry.filter(|it| it.terms.hash == terms.hash)?.details, |it| Bytes::from(it))
         }));
         if lent.len() < wanted.len() {
             Err(for_now(TOO_MANY, "ask for fewer details at once"))
@@ -151,6 +162,11 @@ impl Clearing {
         self.passed = last;
         last.is_none()
     }
+}
+
+/// No payment with details has a zero byte in its ID, so none is taken for a copy.
+fn name_of_copy((id, high, low): &Name) -> Name {
+    (format!("\0{id}"), *high, *low)
 }
 
 fn subject((id, high, low): &Name) -> String {

@@ -10,6 +10,7 @@ use super::{
     letters::{Letter, Offer, Post, check_why, key_taken, no_core, why},
 };
 use crate::{
+    bank::returns,
     companion::catch_up,
     messages::{EXPIRED, REFUNDED_BEFORE, TIME_IS_UP},
 };
@@ -76,7 +77,12 @@ impl Clearing {
                     }
                     entry.why
                 }
-                None if self.account.is_none() || payee.is_some() && payee != self.account => Some(no_core()),
+                None if self.account.is_none() || payee.is_some() && payee != self.account => {
+                    if name.0.starts_with(returns::PREFIX) && !is_too_far(terms.deadline) {
+                        self.keep_copy(&mut parcel, &name, terms, details);
+                    }
+                    Some(no_core())
+                }
                 None if terms.deadline <= now().max(self.forgotten) => Some(expired()),
                 None if is_too_far(terms.deadline) => Some(why("declined", "its deadline is too far ahead")),
                 None => {
