@@ -281,6 +281,26 @@ fn a_return_has_the_first_payments_holders_turned_round_unless_it_names_others()
     }
 }
 
+/// An earlier worker declines a return whose details have any other.
+#[test]
+fn a_return_to_a_core_that_sent_a_message_has_only_the_accounts_that_its_chain_names() {
+    let details = |text: &str, first| {
+        let top = xml::parse(text.as_bytes()).unwrap();
+        Transfer::read(Message::within(&top).unwrap()).unwrap().details(first).unwrap()
+    };
+    let first = details(PAYMENT, None);
+    let account = "<DbtrAcct><Id><Othr><Id>c</Id></Othr></Id></DbtrAcct>";
+    for (more, payer) in [
+        (String::new(), "NOTPROVIDED"),
+        (format!("<OrgnlTxRef>{account}</OrgnlTxRef>"), "NOTPROVIDED"),
+        (format!("<RtrChain>{account}</RtrChain>"), "c"),
+    ] {
+        let back = details(&RETURN.replace("</TxInf>", &format!("{more}</TxInf>")), Some(&first));
+        assert_eq!([back.payer.account, back.payee.account], [payer, "NOTPROVIDED"]);
+        assert_eq!(back.payee.name, first.payer.name);
+    }
+}
+
 #[test]
 fn a_call_that_may_have_run_is_never_refused() {
     for code in [Code::UrlRevoked, Code::UnknownUrl, Code::Revoked, Code::Threw] {

@@ -142,13 +142,16 @@ impl<'a> Transfer<'a> {
 
     /// What a return leaves out is as in its first payment, turned round. If the bank lacks that, its own copy of that counts.
     fn holders(&self, first: Option<&Details>) -> Result<[Holder; 2]> {
+        // A core that sent a message reads this one, and an earlier worker there declines any account that `RtrChain` lacks.
+        let adds_accounts = Carried::of(first).message(kind_of(first)).is_none();
         let holder = |account: Option<Account>, role, other, first: Option<&Holder>| {
             let text =
                 |path: String| Ok::<_, Refusal>(self.transaction.text_at(&path)?.filter(|it| !it.is_empty()));
             let (mut account, mut name) = (account.map(|it| it.number), text(format!("{role}/Nm"))?);
             if self.is_return() {
                 let copied = account_at(self.transaction, &format!("OrgnlTxRef/{other}Acct"))?;
-                account = account.or(first.map(|it| &it.account[..])).or(copied.map(|it| it.number));
+                let added = first.map(|it| &it.account[..]).or(copied.map(|it| it.number));
+                account = account.or(added.filter(|_| adds_accounts));
                 let copied = text(format!("OrgnlTxRef/{other}/Pty/Nm"))?;
                 name = text(format!("RtrChain/{role}/Pty/Nm"))?.or(first.map(|it| &it.name[..])).or(copied);
             }
