@@ -208,7 +208,7 @@ impl Worker {
         let about = &claims.references;
         let found = match key {
             Some(key) => self.find_by_key(key).await?,
-            None => self.find(&claims, Direction::Out, |_| true).await?,
+            None => self.find_own(&claims).await?,
         };
         match (found, key) {
             (Some(payment), _) => Ok(self.report(

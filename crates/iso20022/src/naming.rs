@@ -22,7 +22,7 @@ use crate::{
 const FULL_LIST: usize = 100;
 
 /// What a message says of the payment that it is about, besides its references.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Claims<'a> {
     pub references: References,
     system_reference: Option<&'a str>,
@@ -130,6 +130,19 @@ impl Worker {
             Some(CorePayment { state: State::TooOld, .. }) => Err(too_old()),
             payment => Ok(payment),
         }
+    }
+
+    /// The bank keeps only a payment's first header, and a repeat may have had another. So that alone denies no payment.
+    pub(crate) async fn find_own(&self, claims: &Claims<'_>) -> Result<Option<CorePayment>> {
+        let (found, said) = (self.find(claims, Direction::Out, |_| true).await?, &claims.references);
+        let references = References { message: None, created: None, ..said.clone() };
+        if found.is_some() || references == *said || references.identity().is_none() || said.day.is_none() {
+            return Ok(found);
+        }
+        let why = "the payment with that identifier and date first came with another `GrpHdr`; \
+            leave out `OrgnlGrpInf`, or give the first";
+        let other = self.find(&Claims { references, ..claims.clone() }, Direction::Out, |_| true).await?;
+        other.map_or(Ok(None), |_| Err(Refusal::new(409, "NARR", why)))
     }
 
     /// The pacs.008 in that direction which those claims name, of those that are wanted.

@@ -171,6 +171,8 @@ async fn each_message_moves_money_once_and_says_only_what_is_so() {
     assert_eq!(north.post(&PAYMENT.replace("message-1", "resent")).await, "200 ACSC");
     assert_eq!(north.post(&PAYMENT.replace("45.00", "46.00")).await, "409 AM05");
     assert_eq!(north.post(INQUIRY).await, "200 ACSC");
+    let resent = "<TxInf><OrgnlGrpInf><OrgnlMsgId>resent</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>";
+    assert_eq!(north.post(&INQUIRY.replace("<TxInf>", resent)).await, "409 NARR");
     assert_eq!(north.post(&INQUIRY.replace("invoice-17", "another")).await, "200 PDNG NOOR");
     assert_eq!(south.post(INQUIRY).await, "200 PDNG NOOR");
 
