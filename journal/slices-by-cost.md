@@ -19,4 +19,8 @@
 
 `World::with_small_limits` has a hundredth of the bytes, fuel and rows in a page, and 32 awaits, and fails on any trap. So a test of a second meets what took a national load.
 
+Batches keep their real size under those limits, so some seeds trap that a real crank would not. Of seeds 6 to 400 of `no_mix_of_scattered_work_traps`, 55 do, nearly all in a ledger's `exchange`, which is bounded by 200 legs and not by cost. One more is S7, and in seed 71 a `prune` beside cut-off ledgers never ends, for a reason that is not known.
+
+At first `is_spent()` could turn false again, since reading earns fuel, and a loop could then take an early end for the last. A reader saw that. It now stays true.
+
 **Cost.** A module that asks needs a kernel of 0.8, so kernels are upgraded before their vats, as ever.
