@@ -55,7 +55,8 @@ pub const KNOWN: [Known; 5] = [
             let pages = found.run.iter().filter(|page| lister(&page.what) == Some(escrow));
             let mut repeats =
                 pages.map(|page| &page.value[key][0]).filter(|row| row["settled_by"].is_string());
-            let is_told = |row: &Json| found.answers_for(&row["id"]).any(|it| it["outcome"] == "committed");
+            let is_told =
+                |row: &Json| found.answers_for(&row["id"], true).any(|it| it["outcome"] == "committed");
             let is_kept = found.old.is_null()
                 && found
                     .new
@@ -68,13 +69,13 @@ pub const KNOWN: [Known; 5] = [
         },
     },
     Known {
-        reason: "a repeat of a refunded ID now says so, even if its payee declines it first",
+        reason: "a repeat of another escrow's refund now says so, even if its payee declines it first",
         covers: |found| {
             let is_first_refund = |it: &Json| it["outcome"] == "refunded" && it["code"] != "refunded_before";
             let status = found.parent();
             matches!(found.field(), "code" | "leg")
                 && status["code"] == "refunded_before"
-                && found.answers_for(&status["id"]).any(is_first_refund)
+                && found.answers_for(&status["id"], false).any(is_first_refund)
         },
     },
 ];
@@ -97,10 +98,13 @@ impl Difference<'_> {
         steps.iter().fold(whole, |json, step| step.parse::<usize>().map_or(&json[step], |place| &json[place]))
     }
 
-    /// The earlier ones.
-    fn answers_for(&self, id: &Json) -> impl Iterator<Item = &Json> {
+    /// The earlier ones, of the escrow whose answer or page this is, or else of another.
+    fn answers_for(&self, id: &Json, are_its_own: bool) -> impl Iterator<Item = &Json> {
+        let giver =
+            |what: &str| what.split_once(": ").and_then(|it| it.1.split(' ').next()).map(str::to_owned);
         let earlier = self.run.iter().take_while(|seen| seen.what != self.what);
-        earlier.map(|seen| &seen.value["result"]).filter(move |result| result["id"] == *id)
+        let given = earlier.filter(move |seen| (giver(&seen.what) == giver(self.what)) == are_its_own);
+        given.map(|seen| &seen.value["result"]).filter(move |result| result["id"] == *id)
     }
 
     pub fn reason(&self) -> Option<&'static str> {
