@@ -178,6 +178,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [many-machines](many-machines.md): 600 kernels at the peak, on many machines.
 - [national-target](national-target.md): The busiest member of a national network, on many machines.
 - [national-on-many-machines](national-on-many-machines.md): A national network's load, on many machines.
+- [time-at-3ff6ef27](time-at-3ff6ef27.md): Where the time went at the full size, before small members were made cheap.
+- [time-at-full-size](time-at-full-size.md): Where it goes now, and what stands in the way.
 
 ## Testing
 
