@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::machines::Machine;
+use super::{files::despite_lack_of_files, machines::Machine};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// A machine that lost power closes nothing, so a reader asks again after this long.
@@ -70,7 +70,11 @@ impl Board {
         self.entries.send_modify(|entries| drop(entries.insert(key.into(), value)));
     }
 
-    pub fn save(&self) -> Result<()> {
+    pub async fn save(&self) -> Result<()> {
+        despite_lack_of_files(|| self.write()).await
+    }
+
+    fn write(&self) -> Result<()> {
         let Some(path) = &self.file else { return Ok(()) };
         let mut file = tempfile::NamedTempFile::new_in(path.parent().expect("the file is in a directory"))?;
         file.write_all(&serde_json::to_vec(&*self.entries.borrow())?)?;

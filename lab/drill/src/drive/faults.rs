@@ -22,6 +22,7 @@ use vatkeep_proxy::Ends;
 use vatkeep_rig::Programs;
 
 use super::{
+    files::despite_lack_of_files,
     members, restarts, scheme, setup,
     site::{DOOR, Site},
 };
@@ -296,25 +297,35 @@ async fn take_down(site: &Site, fault: &Fault, slot: Slot, until_s: f64) -> Resu
         Ok(())
     })?;
     site.clock.until_s(until_s).await;
-    let mut state = state.lock();
-    state.down -= 1;
-    if state.down > 0 {
-        return Ok(None);
-    }
-    block_in_place(|| {
-        network.kill(slot);
-        drop(powered_off);
-        network.set_args(slot, state.args());
-        if site.upgrade {
-            network.set_program(slot, Programs::own()?);
-        }
-        let started = Instant::now();
-        network.start(slot)?;
-        if state.paused > 0 {
-            network.pause(slot);
-        }
-        Ok(Some(started))
+    // The fault lasts until the process has started, so that no other takes it to be up meanwhile.
+    despite_lack_of_files(|| {
+        let mut state = state.lock();
+        let started =
+            (state.down == 1).then(|| block_in_place(|| start_anew(site, slot, &state, &mut powered_off)));
+        started.transpose().inspect(|_| state.down -= 1)
     })
+    .await
+}
+
+fn start_anew(
+    site: &Site,
+    slot: Slot,
+    state: &SlotFaults,
+    powered_off: &mut Option<vatkeep_proxy::Fault>,
+) -> Result<Instant> {
+    let network = &site.network;
+    network.kill(slot);
+    *powered_off = None;
+    network.set_args(slot, state.args());
+    if site.upgrade {
+        network.set_program(slot, Programs::own()?);
+    }
+    let started = Instant::now();
+    network.start(slot)?;
+    if state.paused > 0 {
+        network.pause(slot);
+    }
+    Ok(started)
 }
 
 fn image(site: &Site, slot: Slot) -> PathBuf {

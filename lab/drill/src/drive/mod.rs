@@ -9,6 +9,7 @@ mod board;
 mod client;
 mod clock;
 mod faults;
+mod files;
 mod load;
 mod machines;
 mod members;

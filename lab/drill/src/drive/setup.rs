@@ -15,12 +15,15 @@ use anyhow::{Context, Result, ensure};
 pub use connections::ledger_name;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use vatkeep_client::{Admin, Client, Error, Ref};
 use vatkeep_rig::examples;
 use vatkeep_wire::Name;
 
-use super::{recovery, scheme, site::Site};
+use super::{files::despite_lack_of_files, recovery, scheme, site::Site};
 use crate::{
     check::is_backpressure,
     history::Event,
@@ -28,7 +31,9 @@ use crate::{
 };
 
 const CALLS_AT_ONCE: usize = 4;
-const RETRY: Duration = Duration::from_millis(50);
+/// Most copies on a machine follow, and are asked in vain for as long as a step takes elsewhere. So the pause doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
 /// A program's root, its origin or station, and its escrow or ledger.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -61,7 +66,7 @@ pub async fn run(site: &Arc<Site>) -> Result<()> {
     );
     ensure!(!site.programs.hold_swaps || site.workload.scheme.is_none(), "--hold-swaps has no banks");
     site.slots.iter().for_each(|(slot, faults)| site.network.set_args(*slot, faults.lock().args()));
-    site.network.start_all().await?;
+    if site.resumed { start_again(site).await } else { site.network.start_all().await }?;
     let mut kernels = JoinSet::new();
     for kernel in (0..site.workload.kernels).filter(|kernel| site.hosts(*kernel) || site.is_home(*kernel)) {
         let site = site.clone();
@@ -75,7 +80,19 @@ pub async fn run(site: &Arc<Site>) -> Result<()> {
     while let Some(result) = kernels.join_next().await {
         result??;
     }
-    site.board.save()
+    site.board.save().await
+}
+
+/// A kernel that is slow to return, or never does, is for the checker to judge, and that needs the rest of the run.
+async fn start_again(site: &Site) -> Result<()> {
+    for &slot in site.slots.keys() {
+        despite_lack_of_files(|| site.network.start(slot)).await?;
+    }
+    let limit = Duration::from_secs_f64(site.workload.time.setup_s);
+    if let Err(error) = timeout(limit, site.network.start_all()).await.context("time ran out").flatten() {
+        eprintln!("Going on, though not every kernel has answered: {error:#}");
+    }
+    Ok(())
 }
 
 fn directory_key(kernel: usize) -> String {
@@ -116,6 +133,7 @@ pub async fn as_operator<T, F>(
 where
     F: Future<Output = Result<T>>,
 {
+    let mut pause = FIRST_PAUSE;
     loop {
         if let Some(slot) = site.network.leader(kernel).await {
             match act(site.network.admin(slot)).await {
@@ -123,7 +141,8 @@ where
                 result => return result,
             }
         }
-        sleep(RETRY).await;
+        sleep(pause).await;
+        pause = LONGEST_PAUSE.min(2 * pause);
     }
 }
 
@@ -265,7 +284,7 @@ pub async fn again(site: &Site, wiped: usize) -> Result<()> {
     let peers = site.workload.peers[wiped].keys().copied().filter(|peer| site.is_home(*peer));
     tokio::try_join!(itself, try_join_all(peers.map(relink)))?;
     site.record(Event::Relinked { t: site.clock.now(), kernel: wiped });
-    site.board.save()
+    site.board.save().await
 }
 
 /// After `restored` has begun an incarnation on its old store. It keeps its URLs, but a wiped peer that has still to

@@ -1,7 +1,8 @@
 //! One machine's kernels, proxy and clients.
 //!
 //! Every connection that a kernel here dials to a peer goes through this machine's proxy, which has one listener
-//! for each copy in the network and knows the dialler by its source address.
+//! for each copy in the network and knows the dialler by its source address. Several machines have a real network between
+//! them, so there kernels dial each other, unless the workload has a delay or a fault for the proxy to apply.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -62,6 +63,8 @@ pub struct Site {
     pub has_stopped_clients: AtomicBool,
     /// Where clients reach each copy through the proxy, if this is the only machine and they must.
     doors: BTreeMap<Slot, SocketAddr>,
+    /// Whether kernels dial their peers through the proxy.
+    is_proxied: bool,
     recorder: Recorder,
     /// Where logs go, if not beside the stores.
     log_dir: Option<PathBuf>,
@@ -121,6 +124,10 @@ impl Site {
             network.slots().into_iter().filter(needs_door).map(|slot| Ok((slot, network.spare_address()?)));
         let mut site = Self {
             doors: doors.collect::<Result<_>>()?,
+            is_proxied: match machine.spread {
+                None => !options.direct,
+                Some(_) => workload.needs_proxy() || workload.cuts_power(),
+            },
             board: Board::open(&machine, network.root().join("board.json"), neighbours).await?,
             slots: network
                 .slots()
@@ -153,9 +160,10 @@ impl Site {
             directory: RwLock::new(None),
         };
         site.kernels = (0..kernels).map(kernel).collect();
-        if !options.direct {
-            site.wire()?;
+        if site.is_proxied {
+            site.wire_links()?;
         }
+        site.wire_machine()?;
         site.shape();
         Ok(Arc::new(site))
     }
@@ -220,7 +228,7 @@ impl Site {
         self.copies_of(kernel).map(|slot| self.client_address(slot)).collect()
     }
 
-    fn wire(&self) -> Result<()> {
+    fn wire_links(&self) -> Result<()> {
         let (network, proxy) = (&self.network, &self.proxy);
         for slot in (0..network.kernels()).flat_map(|kernel| self.copies_of(kernel)) {
             network
@@ -236,12 +244,19 @@ impl Site {
                     network.route(slot, other, via);
                 }
             }
+            network.configure(slot, |config| config.dial_from = Some(source_ip(self.end(slot))))?;
+        }
+        Ok(())
+    }
+
+    fn wire_machine(&self) -> Result<()> {
+        let (network, proxy) = (&self.network, &self.proxy);
+        for &slot in self.slots.keys() {
             if let Some(door) = self.door(slot) {
                 let to = if self.workload.shapes_clients() { self.end(slot) } else { DOOR };
                 proxy.route(self.machine.listen_on(door), network.addresses(slot).client, Some(DOOR), to)?;
             }
             network.configure(slot, |config| {
-                config.dial_from = Some(source_ip(self.end(slot)));
                 config.peer_listen = self.machine.listen_on(config.peer_listen);
                 if let Some(copies) = &mut config.copies {
                     copies.listen = self.machine.listen_on(copies.listen);
@@ -304,9 +319,8 @@ impl Site {
                 cpu_s: usage.cpu.saturating_sub(*cpu_before).as_secs_f64(),
             });
         }
-        // With no proxy, nothing was counted.
-        if let bytes @ 1.. = self.usage().wire_bytes {
-            self.record(Event::Wire { bytes: bytes - before.wire_bytes, twin: false });
+        if self.is_proxied {
+            self.record(Event::Wire { bytes: self.usage().wire_bytes - before.wire_bytes, twin: false });
         }
     }
 }

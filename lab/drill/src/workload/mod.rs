@@ -139,6 +139,10 @@ impl Workload {
             || self.pass.max_wire_ratio.is_some()
     }
 
+    pub fn cuts_power(&self) -> bool {
+        self.faults.iter().any(|fault| fault.get_ref().kind == FaultKind::PowerLoss)
+    }
+
     /// The same load on a healthy network.
     pub fn without_faults(&self) -> Self {
         let mut healthy = self.clone();

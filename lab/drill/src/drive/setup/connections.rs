@@ -7,7 +7,9 @@ use vatkeep_rig::examples;
 use super::{Program, Roster, Site};
 use crate::workload::Workload;
 
-const CALLS_AT_ONCE: usize = 32;
+const LEDGERS_IN_A_CALL: usize = 100;
+/// For each kernel.
+const LEDGERS_AT_ONCE: usize = 800;
 
 impl Workload {
     /// Whether the escrows of `origin` connect the ledgers of `peer`.
@@ -33,19 +35,19 @@ pub async fn connect(
     peers: Vec<(usize, &Roster)>,
 ) -> Result<()> {
     let client = &site.kernels[kernel].client;
-    let peers: &Vec<_> =
-        &peers.into_iter().filter(|(peer, _)| site.workload.settles_at(kernel, *peer)).collect();
-    // Neighbouring calls go to different peers.
-    let one = |pair: usize| async move {
-        let (escrow, (peer, roster)) = (pair / peers.len(), peers[pair % peers.len()]);
-        let ledgers = Vec::from_iter((0..).zip(roster).map(|(place, it)| (ledger_name(peer, place), it.1)));
-        examples::connect_all(client, escrows[escrow].example, &ledgers).await
+    let peers = peers.into_iter().filter(|(peer, _)| site.workload.settles_at(kernel, *peer));
+    let named = |(peer, roster): (usize, &Roster)| {
+        Vec::from_iter((0..).zip(roster).map(|(place, it)| (ledger_name(peer, place), it.1)))
     };
-    Ok(stream::iter(0..escrows.len() * peers.len())
-        .map(one)
-        .buffer_unordered(CALLS_AT_ONCE)
-        .try_collect()
-        .await?)
+    let ledgers = &Vec::from_iter(peers.flat_map(named));
+    // Each call costs the escrow a round trip to the directory, which all escrows share, so the calls are few.
+    let pieces = ledgers.len().div_ceil(LEDGERS_IN_A_CALL);
+    let one = |call: usize| async move {
+        let piece = ledgers.chunks(LEDGERS_IN_A_CALL).nth(call % pieces).expect("there are so many");
+        examples::connect_all(client, escrows[call / pieces].example, piece).await
+    };
+    let at_once = LEDGERS_AT_ONCE / ledgers.len().clamp(1, LEDGERS_IN_A_CALL);
+    Ok(stream::iter(0..escrows.len() * pieces).map(one).buffer_unordered(at_once).try_collect().await?)
 }
 
 /// What escrows call a kernel's ledger.
