@@ -32,7 +32,7 @@ use vatkeep_store::{Age, Store};
 pub use crate::{
     core::{Core, Done, InHand, Job, Lane},
     measures::Packets,
-    runtime::{Copies, Post},
+    runtime::{Alarm, Copies, Inlet, Post, ReaderSync},
     status::{CopyStatus, Role, Status, Trouble},
 };
 

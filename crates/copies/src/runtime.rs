@@ -3,10 +3,12 @@
 //! No thread owns the core. Whoever has something for it (a connection, a finished sync, an idle kernel) takes the
 //! lock and queues the outputs before letting go, which keeps them in order and costs no hop between threads. Sockets
 //! are written after that. A busy kernel takes no lock and writes no socket: it leaves its records in an inbox.
-//! A follower with a quick disk syncs on the thread that read the entries.
+//! If the disk is quick, a follower syncs on the thread that read the entries, and a light leader on its kernel's.
 //!
 //! A disk that hangs can do so under the lock. So nothing that the kernel's thread calls waits long for it, and that
-//! thread stays free to redirect clients and to say what is wrong.
+//! thread stays free to redirect clients and to say what is wrong. Only a [`DueSync`] may wait, as with one copy.
+
+mod alarm;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -17,17 +19,24 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use vatkeep_store::{Append, Disk, Error, Event, Events, Options, Store, Tenure, spawn};
+use vatkeep_store::{Append, Disk, DueSync, Error, Event, Events, Options, Store, Tenure, spawn};
 
+pub use self::alarm::Alarm;
 use crate::{Config, Core, InHand, Job, Lane, Output, Packets, Status, Trouble};
 
 /// A sync that takes longer is left to the sync thread next time, so that messages are read meanwhile.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
+/// A reader whose sync has taken this long is relieved.
+const READER_PATIENCE_US: u64 = 20_000;
+/// A kernel that waits for a slow sync holds up what the followers could commit. So it then leaves its syncs to the sync
+/// thread, for this many times as long.
+const WARY_FACTOR: u32 = 20;
+const LONGEST_WARINESS: Duration = Duration::from_secs(10);
 /// How long a status and a hand-over wait for the core's lock.
 const STATUS_PATIENCE: Duration = Duration::from_millis(10);
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
 /// How often the status is saved for those who cannot get the lock, and the age at which that shows a hung disk.
-const STATUS_GAP: Duration = Duration::from_millis(500);
+const STATUS_GAP_US: u64 = 500_000;
 const HUNG: Duration = Duration::from_millis(2500);
 
 /// A copy's way out. None of these may wait for a socket or a disk: heartbeats would wait too.
@@ -52,9 +61,10 @@ pub trait Post: Send + Sync {
     fn work_in_hand(&self) -> InHand;
     /// See [`Core::watch_certificate`].
     fn has_certificate_expired(&self) -> bool;
-    /// Called within [`Copies::receive`], it runs `job` on that thread once no more messages are waiting. Called from
-    /// elsewhere, it wakes a spare thread, which runs `job` and takes over the reading if the first is stuck.
-    fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>);
+    /// Passes on what has come, unless a thread is sure to do so at once. The core would take that delay for a silence.
+    fn before_tick(&self, inlet: &Inlet);
+    /// A [`ReaderSync`] is slow, so another thread must take over the reading, if none has.
+    fn relieve_reader(&self);
 }
 
 /// Dropping it waits for its own threads' disk work.
@@ -63,6 +73,13 @@ pub struct Copies {
     threads: Vec<JoinHandle<()>>,
 }
 
+/// A copy's way in. Any of these may wait for the disk.
+#[derive(Clone)]
+pub struct Inlet(Arc<Shared>);
+
+/// The next sync, for the reader to run once no more messages are waiting. Dropping it leaves that to the sync thread.
+pub struct ReaderSync(Option<Arc<Shared>>);
+
 struct Shared {
     began: Instant,
     state: Mutex<State>,
@@ -70,6 +87,8 @@ struct Shared {
     last_status: Mutex<(Instant, Status)>,
     last_durable: Mutex<Instant>,
     threads: OnceLock<Threads>,
+    /// Wakes the clock's thread.
+    alarm: Alarm,
     events: Events,
     post: Arc<dyn Post>,
 }
@@ -78,17 +97,30 @@ struct Threads {
     sync: Thread,
     maintain: Thread,
     read: Thread,
-    clock: Thread,
 }
 
 struct State {
     /// `None` once stopped, so that a tenure that is still held keeps no file open.
     core: Option<Core>,
     last_sync_time: Duration,
-    /// Since when the next sync has been the reader's to make.
-    reader_syncs_since: Option<Instant>,
-    /// The core's, after its last step. The clock's thread must hear if that comes forward.
-    wake_at_us: u64,
+    /// The next sync is the reader's to make.
+    is_readers_sync: bool,
+    /// Unless that has ended, or it has been relieved.
+    relieve_at_us: Option<u64>,
+    /// Until then the kernel makes no sync.
+    wary_until: Instant,
+    /// What the alarm is set for, unless it has rung.
+    alarm_us: Option<u64>,
+    /// When the status is next saved.
+    look_at_us: u64,
+    /// The copies for which messages have been queued since the lock was taken.
+    addressed: Vec<u64>,
+}
+
+impl State {
+    fn end_readers_sync(&mut self) {
+        (self.is_readers_sync, self.relieve_at_us) = (false, None);
+    }
 }
 
 /// What the kernel has asked for and the core has yet to see. It is emptied only under the core's lock.
@@ -111,15 +143,19 @@ impl Copies {
         config: Config,
         events: Events,
         post: Arc<dyn Post>,
-    ) -> Self {
+    ) -> std::io::Result<Self> {
         let began = Instant::now();
         let core = Core::new(disk, options, config, RandomState::new().hash_one(0), 0);
         let last_status = Mutex::new((Instant::now(), core.status()));
         let state = Mutex::new(State {
             core: Some(core),
             last_sync_time: Duration::ZERO,
-            reader_syncs_since: None,
-            wake_at_us: 0,
+            is_readers_sync: false,
+            relieve_at_us: None,
+            wary_until: began,
+            alarm_us: None,
+            look_at_us: 0,
+            addressed: Vec::new(),
         });
         let shared = Arc::new(Shared {
             began,
@@ -128,6 +164,7 @@ impl Copies {
             last_status,
             last_durable: Mutex::new(began),
             threads: OnceLock::new(),
+            alarm: Alarm::new()?,
             events,
             post,
         });
@@ -138,34 +175,13 @@ impl Copies {
             spawn("refill", move || for_reads.work(Lane::Read)),
             spawn("copies-clock", move || for_clock.keep_time()),
         ];
-        let [sync, maintain, read, clock] = threads.each_ref().map(|handle| handle.thread().clone());
-        shared.threads.get_or_init(|| Threads { sync, maintain, read, clock });
-        Self { shared, threads: threads.into() }
+        let [sync, maintain, read, _] = threads.each_ref().map(|handle| handle.thread().clone());
+        shared.threads.get_or_init(|| Threads { sync, maintain, read });
+        Ok(Self { shared, threads: threads.into() })
     }
 
-    /// It may wait for the disk.
-    pub fn receive(&self, bytes: &[u8]) {
-        let mut state = self.shared.state.lock();
-        let is_free = state.reader_syncs_since.is_none() && state.last_sync_time <= QUICK_SYNC;
-        let Some(core) = &mut state.core else { return };
-        core.set_time(self.shared.now_us());
-        core.receive(bytes);
-        if is_free && !core.leads() && core.has_job(Lane::Sync) {
-            state.reader_syncs_since = Some(Instant::now());
-            let shared = self.shared.clone();
-            self.shared.post.run_by_reader(Box::new(move || shared.sync_as_reader()));
-        }
-        self.shared.release(state);
-    }
-
-    /// See [`Core::arriving`].
-    pub fn arriving(&self, copy: u64) {
-        self.shared.with(|core| core.arriving(copy));
-    }
-
-    /// See [`Core::lost`].
-    pub fn lost(&self, copy: u64) {
-        self.shared.with(|core| core.lost(copy));
+    pub fn inlet(&self) -> Inlet {
+        Inlet(self.shared.clone())
     }
 
     /// See [`Config::wanted`].
@@ -228,9 +244,63 @@ impl Copies {
     }
 }
 
+impl Inlet {
+    /// Their answers to one copy leave together.
+    pub fn receive<'a>(&self, messages: impl IntoIterator<Item = &'a [u8]>) -> Option<ReaderSync> {
+        let mut messages = messages.into_iter().peekable();
+        messages.peek()?;
+        let mut state = self.0.state.lock();
+        let State { core: Some(core), last_sync_time, is_readers_sync, relieve_at_us, addressed, .. } =
+            &mut *state
+        else {
+            return None;
+        };
+        for message in messages {
+            // A kernel must hear that it is deposed before the next step, which may hang.
+            self.0.pass_on(core, *last_sync_time, addressed);
+            core.set_time(self.0.now_us());
+            core.receive(message);
+        }
+        let is_free = !*is_readers_sync && *last_sync_time <= QUICK_SYNC;
+        let sync = (is_free && !core.leads() && core.has_job(Lane::Sync)).then(|| {
+            (*is_readers_sync, *relieve_at_us) = (true, Some(self.0.now_us() + READER_PATIENCE_US));
+            ReaderSync(Some(self.0.clone()))
+        });
+        self.0.release(state);
+        sync
+    }
+
+    /// See [`Core::arriving`].
+    pub fn arriving(&self, copy: u64) {
+        self.0.with(|core| core.arriving(copy));
+    }
+
+    /// See [`Core::lost`].
+    pub fn lost(&self, copy: u64) {
+        self.0.with(|core| core.lost(copy));
+    }
+}
+
+impl ReaderSync {
+    pub fn run(mut self) {
+        self.0.take().inspect(Shared::sync_as_reader);
+    }
+}
+
+impl Drop for ReaderSync {
+    fn drop(&mut self) {
+        if let Some(shared) = &self.0 {
+            let mut state = shared.state.lock();
+            state.end_readers_sync();
+            shared.release(state);
+        }
+    }
+}
+
 impl Drop for Copies {
     fn drop(&mut self) {
         self.shared.state.lock().core = None;
+        self.shared.alarm.ring();
         for handle in self.threads.drain(..) {
             handle.thread().unpark();
             handle.join().expect("a panic in the thread aborts the process");
@@ -270,25 +340,38 @@ impl Shared {
 
     /// Follows every step of the core.
     fn release(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        let State { core: Some(core), last_sync_time, reader_syncs_since, wake_at_us } = &mut *state else {
-            return;
-        };
-        let addressed = self.pass_on(core, *last_sync_time);
+        let state_now = &mut *state;
+        let Some(core) = &mut state_now.core else { return };
+        let now_us = self.now_us();
+        // A follower's clock may never have to wake.
+        if now_us >= state_now.look_at_us {
+            state_now.look_at_us = now_us + STATUS_GAP_US;
+            self.look_around(core);
+            *self.last_status.lock() = (Instant::now(), core.status());
+        }
+        self.pass_on(core, state_now.last_sync_time, &mut state_now.addressed);
+        let addressed = std::mem::take(&mut state_now.addressed);
         let has_job = [
-            core.has_job(Lane::Sync) && reader_syncs_since.is_none(),
+            !state_now.is_readers_sync && core.has_job(Lane::Sync),
             core.has_job(Lane::Maintain),
             core.has_job(Lane::Read),
-            core.wake_at() < std::mem::replace(wake_at_us, core.wake_at()),
         ];
+        let alarm_us = core.wake_at().min(state_now.relieve_at_us.unwrap_or(u64::MAX));
+        if state_now.alarm_us.replace(alarm_us) != Some(alarm_us) {
+            self.alarm.set(Some(Duration::from_micros(alarm_us.saturating_sub(now_us))));
+        }
         drop(state);
         addressed.into_iter().for_each(|copy| self.post.flush(copy));
-        let Threads { sync, maintain, read, clock } = self.threads.wait();
-        [sync, maintain, read, clock].into_iter().zip(has_job).filter(|it| it.1).for_each(|it| it.0.unpark());
+        let Threads { sync, maintain, read } = self.threads.wait();
+        [sync, maintain, read].into_iter().zip(has_job).filter(|it| it.1).for_each(|it| it.0.unpark());
     }
 
-    /// Returns the copies for which messages were queued.
-    fn pass_on(self: &Arc<Self>, core: &mut Core, sync_time: Duration) -> Vec<u64> {
-        let mut addressed = Vec::new();
+    fn look_around(&self, core: &mut Core) {
+        core.watch_certificate(self.post.has_certificate_expired());
+        self.post.take_packets().into_iter().for_each(|(to, packets)| core.count_packets(to, packets));
+    }
+
+    fn pass_on(self: &Arc<Self>, core: &mut Core, sync_time: Duration, addressed: &mut Vec<u64>) {
         while let Some(output) = core.next_output() {
             match output {
                 Output::Send { to, bytes } => {
@@ -326,7 +409,6 @@ impl Shared {
                 Output::Follow { leader } => (self.events)(Event::Follow { leader }),
             }
         }
-        addressed
     }
 
     fn empty_inbox(&self, core: &mut Core) {
@@ -349,11 +431,14 @@ impl Shared {
     fn change_inbox(&self, change: impl FnOnce(&mut Inbox)) {
         let mut inbox = self.inbox.lock();
         change(&mut inbox);
-        let Threads { sync, clock, .. } = self.threads.wait();
-        let has_mail = !inbox.appends.is_empty() || !inbox.chores.is_empty();
-        let free = has_mail.then_some(if inbox.is_syncing { clock } else { sync });
+        let (has_mail, is_syncing) =
+            (!inbox.appends.is_empty() || !inbox.chores.is_empty(), inbox.is_syncing);
         drop(inbox);
-        free.inspect(|thread| thread.unpark());
+        match (has_mail, is_syncing) {
+            (true, true) => self.alarm.ring(),
+            (true, false) => self.threads.wait().sync.unpark(),
+            (false, _) => {}
+        }
     }
 
     fn sync(self: Arc<Self>) {
@@ -376,10 +461,23 @@ impl Shared {
         match state.core.as_mut().and_then(|core| core.take_job(Lane::Sync)) {
             Some(job) => {
                 drop(state);
-                self.run_sync(job, |state| state.reader_syncs_since = None);
+                self.run_sync(job, State::end_readers_sync);
             }
-            None => state.reader_syncs_since = None,
+            None => {
+                state.end_readers_sync();
+                self.release(state);
+            }
         }
+    }
+
+    fn sync_as_kernel(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        let is_quick = state.last_sync_time <= QUICK_SYNC && state.wary_until <= Instant::now();
+        let Some(core) = &mut state.core else { return };
+        self.empty_inbox(core);
+        let job = is_quick.then(|| core.take_job(Lane::Sync)).flatten();
+        self.release(state);
+        job.into_iter().for_each(|job| self.run_sync(job, |_| {}));
     }
 
     fn run_sync(self: &Arc<Self>, job: Job, on_return: impl FnOnce(&mut State)) {
@@ -387,6 +485,9 @@ impl Shared {
         let (done, time) = (job.run(), began.elapsed());
         let mut state = self.state.lock();
         state.last_sync_time = time;
+        if time > QUICK_SYNC {
+            state.wary_until = Instant::now() + LONGEST_WARINESS.min(WARY_FACTOR * time);
+        }
         on_return(&mut state);
         if let Some(core) = &mut state.core {
             core.set_time(self.now_us());
@@ -409,23 +510,21 @@ impl Shared {
     }
 
     fn keep_time(self: Arc<Self>) {
-        let tick = |core: &mut Core| {
+        let inlet = Inlet(self.clone());
+        loop {
+            let mut state = self.state.lock();
+            if state.relieve_at_us.take_if(|at_us| *at_us <= self.now_us()).is_some() {
+                self.post.relieve_reader();
+            }
+            let Some(core) = &mut state.core else { return };
             self.empty_inbox(core);
             core.watch_kernel(self.post.work_in_hand());
-            core.watch_certificate(self.post.has_certificate_expired());
-            self.post.take_packets().into_iter().for_each(|(to, packets)| core.count_packets(to, packets));
+            self.look_around(core);
             core.tick(self.now_us());
-            let last_status = &mut *self.last_status.lock();
-            if last_status.0.elapsed() >= STATUS_GAP {
-                *last_status = (Instant::now(), core.status());
-            }
-            Duration::from_micros(core.wake_at())
-        };
-        while let Some(wake_at) = self.with(tick) {
-            if self.state.lock().reader_syncs_since.is_some_and(|since| since.elapsed() > QUICK_SYNC) {
-                self.post.run_by_reader(Box::new(|| {}));
-            }
-            thread::park_timeout(wake_at.saturating_sub(self.began.elapsed()));
+            state.alarm_us.take_if(|at_us| *at_us <= self.now_us());
+            self.release(state);
+            self.alarm.wait();
+            self.post.before_tick(&inlet);
         }
     }
 }
@@ -461,6 +560,17 @@ impl Append for LeaderLog {
         let staged = self.take_staged();
         self.shared.change_inbox(|inbox| inbox.appends.push(staged));
         self.last_ticket
+    }
+
+    fn append_here(&mut self, record: Vec<u8>) -> (u64, Option<DueSync>) {
+        self.stage(record);
+        self.barrier_here()
+    }
+
+    fn barrier_here(&mut self) -> (u64, Option<DueSync>) {
+        let (staged, shared) = (self.take_staged(), self.shared.clone());
+        shared.inbox.lock().appends.push(staged);
+        (self.last_ticket, Some(Box::new(move || shared.sync_as_kernel())))
     }
 
     fn set_incarnation(&mut self, incarnation: u64) {

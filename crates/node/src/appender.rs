@@ -30,16 +30,14 @@ impl Appender {
     }
 
     pub fn append(&mut self, Record { number, bytes }: Record, handover: Handover, may_block: bool) {
-        let ticket = match handover {
-            Handover::Barrier => self.log.barrier(),
-            Handover::Stage => self.log.stage(bytes),
-            Handover::Sync if may_block => {
-                let ticket;
-                (ticket, self.due_sync) = self.log.append_here(bytes);
-                ticket
-            }
-            Handover::Sync => self.log.append(bytes),
+        let (ticket, due_sync) = match handover {
+            Handover::Stage => (self.log.stage(bytes), None),
+            Handover::Barrier if may_block => self.log.barrier_here(),
+            Handover::Barrier => (self.log.barrier(), None),
+            Handover::Sync if may_block => self.log.append_here(bytes),
+            Handover::Sync => (self.log.append(bytes), None),
         };
+        self.due_sync = due_sync.or(self.due_sync.take());
         self.unsynced.push_back((ticket, number));
         self.waiting_since.get_or_insert_with(Instant::now);
     }

@@ -1,14 +1,17 @@
 //! Carries messages between a kernel's copies, over TLS with that kernel's own keys. It may lose them; Raft repeats.
 //!
-//! Each copy dials every other and only writes on that connection, so dials never cross. A connection starts with
-//! [`PREFACE`] and the two copies' numbers; then each message is a kind, a length and its bytes. Integers
-//! are little-endian.
+//! Each copy dials every other, on the side thread. A connection starts with [`PREFACE`] and the two copies' numbers, and is
+//! then a [`Wire`], which the [`Readers`] watch. Integers are little-endian.
 
-mod acks;
+mod loan;
+mod readers;
+#[cfg(test)]
+mod tests;
+mod wire;
 
 use std::{
-    collections::{BTreeMap, HashMap},
-    future::{poll_fn, ready},
+    collections::BTreeMap,
+    future::ready,
     io::{self, ErrorKind},
     sync::{Arc, Mutex},
     time::Duration,
@@ -17,90 +20,63 @@ use std::{
 use tokio::{
     io::AsyncReadExt,
     net::TcpListener,
-    runtime::{Builder, Handle, Runtime},
-    sync::mpsc,
     task::{AbortHandle, JoinSet},
     time::{sleep, timeout},
 };
-use vatkeep_copies::Copies;
+use vatkeep_copies::Inlet;
 
-use self::acks::Acks;
+use self::wire::STALL;
+pub(crate) use self::{loan::Loan, readers::Readers, wire::Wire};
 use crate::{
     CopyMember, PublicKey,
     connect::{Connection, Connector, HANDSHAKE_TIMEOUT, Stream, accept_forever},
-    outlets::{MODULE, Outlet, RAFT},
-    pipe::Pipe,
+    outlets::MODULE,
     relay,
     shared::{Shared, lock},
 };
 
 const PREFACE: [u8; 8] = *b"vatkc\n\x01\x00";
-const MAX_MESSAGE_BYTES: u32 = 1 << 30;
-/// The copy is told each time that this much of a longer message has come.
-const SIGN_OF_LIFE_BYTES: usize = 128 << 10;
-const KEPT_BUFFER_BYTES: usize = 1 << 20;
 /// A dial that takes longer has another started beside it: it may have gone into a cut, or the path may only be slow.
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 const REDIAL: Duration = Duration::from_millis(50);
-/// A connection whose bytes go unacknowledged for this long is replaced, rather than left to TCP's backoff. A new one
-/// has as long to show that it works.
-const STALL_MS: u32 = 2000;
 
 #[derive(Clone)]
 struct Ends {
     shared: Arc<Shared>,
-    copies: Arc<Copies>,
+    readers: Arc<Readers>,
     /// Of each copy that is being dialled. It is `None` once the copy has left the config, and that copy is then served
     /// only until its connection ends.
     addresses: Arc<Mutex<BTreeMap<u64, Option<String>>>>,
     this: u64,
-    home: Handle,
 }
 
 pub(crate) struct Carrier {
     ends: Ends,
     accepting: AbortHandle,
-    runtime: Option<Runtime>,
+    inlet: Inlet,
 }
 
 impl Carrier {
-    /// A copy may wait for its disk as it takes a message, so it has threads of its own. One does all the work. A task
-    /// that it spawns runs next, on the same thread, and the second wakes only for a task that comes from outside.
-    pub fn threads() -> io::Result<Runtime> {
-        Builder::new_multi_thread().worker_threads(2).thread_name("copies").enable_all().build()
-    }
-
     pub fn start(
         shared: Arc<Shared>,
         config: &crate::Copies,
-        copies: Arc<Copies>,
-        runtime: Runtime,
+        inlet: Inlet,
+        readers: Arc<Readers>,
         listener: TcpListener,
     ) -> Self {
-        let _side = shared.side.enter();
-        let ends = Ends {
-            shared: shared.clone(),
-            copies,
-            addresses: Arc::default(),
-            this: config.this,
-            home: runtime.handle().clone(),
-        };
-        let (its_ends, readers) = (ends.clone(), Arc::new(Mutex::new(HashMap::new())));
-        let (sender, mut accepted) = mpsc::unbounded_channel();
-        let (shared_for_accept, home) = (shared.clone(), ends.home.clone());
-        let admit = move |socket| {
-            ready(Some((Connector { home: home.clone(), ..shared_for_accept.connector() }, socket)))
-        };
-        let accepting =
-            tokio::spawn(accept_forever(listener, admit, move |connection| drop(sender.send(connection))));
-        runtime.spawn(async move {
-            while let Some(connection) = accepted.recv().await {
-                tokio::spawn(its_ends.clone().listen_to(connection, readers.clone()));
-            }
-        });
-        let carrier = Self { ends, accepting: accepting.abort_handle(), runtime: Some(runtime) };
+        readers.start(&inlet);
+        let ends = Ends { shared, readers, addresses: Arc::default(), this: config.this };
+        let (admitting, taking) = (ends.clone(), ends.clone());
+        let admit = move |socket| ready(Some((admitting.connector(), socket)));
+        let take = move |connection| drop(tokio::spawn(taking.clone().listen_to(connection)));
+        let accepting = ends.shared.side.spawn(accept_forever(listener, admit, take)).abort_handle();
+        let carrier = Self { ends, accepting, inlet };
         carrier.set_members(&config.members);
         carrier
+    }
+
+    pub fn lend_reading(&self) -> io::Result<Loan> {
+        Loan::new(self.ends.readers.clone(), self.inlet.clone())
     }
 
     pub fn set_members(&self, members: &[CopyMember]) {
@@ -108,7 +84,7 @@ impl Carrier {
         addresses.values_mut().for_each(|address| *address = None);
         for member in members.iter().filter(|member| member.number != self.ends.this) {
             if addresses.insert(member.number, Some(member.address.clone())).is_none() {
-                self.ends.home.spawn(self.ends.clone().keep_dialling(member.number));
+                self.ends.shared.side.spawn(self.ends.clone().keep_dialling(member.number));
             }
         }
     }
@@ -119,23 +95,26 @@ impl Drop for Carrier {
         self.accepting.abort();
         lock(&self.ends.addresses).clear();
         self.ends.shared.outlets.close_all();
-        self.runtime.take().expect("dropped once").shutdown_background();
     }
 }
 
 impl Ends {
+    fn connector(&self) -> Connector {
+        Connector { home: self.shared.side.clone(), ..self.shared.connector() }
+    }
+
     async fn keep_dialling(self, to: u64) {
         let (mut attempts, kernel) = (JoinSet::new(), self.shared.config.id);
         // One whose keys have been switched serves until the next is in use. Its end would be taken for this copy's.
         let mut outdated = None;
         while let Some(address) = self.address_or_forget(to) {
-            let connector = Connector { home: self.home.clone(), ..self.shared.connector() };
+            let connector = self.connector();
             let own_key = connector.members.key.public();
             attempts.spawn(async move { (own_key, connector.dial(kernel, &[address]).await) });
             let attempt = timeout(DIAL_PATIENCE, attempts.join_next()).await;
-            if let Some(outlet) = outdated.take() {
-                self.shared.outlets.close(to);
-                tokio::spawn(async { (sleep(Duration::from_millis(STALL_MS.into())).await, outlet) });
+            if let Some(wire) = outdated.take() {
+                self.shared.outlets.close(&wire);
+                tokio::spawn(async move { (sleep(STALL).await, wire.cut()) });
             }
             let Ok(Some(Ok((own_key, dialled)))) = attempt else { continue };
             lock(&self.shared.alarms).note_dial(to, dialled.as_ref().err().cloned());
@@ -145,7 +124,6 @@ impl Ends {
                 if outdated.is_some() {
                     continue;
                 }
-                self.copies.lost(to);
             }
             sleep(REDIAL).await;
         }
@@ -167,17 +145,11 @@ impl Ends {
         to: u64,
         Connection { key, stream, .. }: Connection,
         own_key: PublicKey,
-    ) -> Option<Arc<Outlet>> {
-        // Without it a dead connection is still replaced, only later.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::net::sockopt::set_tcp_user_timeout(stream.get_ref().0.get_ref(), STALL_MS);
-        let mut pipe = Pipe::new(stream);
-        pipe.push(&[PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat());
-        let outlet = self.shared.outlets.open(to, pipe);
-        let doubted = async {
-            sleep(Duration::from_millis(STALL_MS.into())).await;
-            outlet.doubts.notified().await;
-        };
+    ) -> Option<Arc<Wire>> {
+        let preface = [PREFACE, self.this.to_le_bytes(), to.to_le_bytes()].concat();
+        let wire = self.readers.wire(to, *stream, &preface).ok()?;
+        let modules = self.shared.outlets.open_dialled(self.this, &wire);
+        self.readers.watch(&wire);
         let (mut members, mut keys) = (self.shared.members.subscribe(), self.shared.outlets.keys.subscribe());
         // What it said before this connection was made may be out of date.
         let said = keys.borrow().get(&to).copied();
@@ -188,18 +160,23 @@ impl Ends {
             }
         };
         tokio::select! {
-            () = switched => return Some(outlet.clone()),
-            () = poll_fn(|context| outlet.poll_ended(context)) => {}
-            () = outlet.send_modules() => {}
-            () = doubted => {}
-            () = self.shared.own_key_withdrawn(key) => {}
+            () = switched => wire.retire(),
+            () = modules.drain(|module| wire.send(MODULE, module)) => {}
+            () = self.keep(&wire, key) => {}
         }
-        self.shared.outlets.close(to);
-        None
+        wire.is_retired().then_some(wire)
     }
 
-    /// A copy's new connection ends the reading of its last one.
-    async fn listen_to(self, mut connection: Connection, readers: Arc<Mutex<HashMap<u64, AbortHandle>>>) {
+    /// Ends when the wire has.
+    async fn keep(&self, wire: &Wire, key: PublicKey) {
+        tokio::select! {
+            () = self.shared.own_key_withdrawn(key) => wire.cut(),
+            () = wire.ended() => {}
+        }
+        wire.ended().await;
+    }
+
+    async fn listen_to(self, mut connection: Connection) {
         if connection.member != self.shared.config.id {
             return;
         }
@@ -217,16 +194,12 @@ impl Ends {
             _ => return,
         };
         let Ok(Ok(from)) = timeout(HANDSHAKE_TIMEOUT, self.read_numbers(&mut stream)).await else { return };
-        let reader = tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                () = self.shared.own_key_withdrawn(key) => {}
-                _ = self.read_messages(from, &mut stream) => {}
-            }
-            self.copies.lost(from);
-        });
-        if let Some(last) = lock(&readers).insert(from, reader.abort_handle()) {
-            last.abort();
+        let Ok(wire) = self.readers.wire(from, *stream, &[]) else { return };
+        // The roster may have changed during the handshake.
+        if self.shared.members().owner(key) == Some(self.shared.config.id) {
+            self.shared.outlets.open_accepted(self.this, &wire);
+            self.readers.watch(&wire);
+            self.keep(&wire, key).await;
         }
     }
 
@@ -236,36 +209,5 @@ impl Ends {
             return Err(ErrorKind::InvalidData.into());
         }
         Ok(from)
-    }
-
-    async fn read_messages(&self, from: u64, stream: &mut Stream) -> io::Result<()> {
-        let (mut message, mut acks) = (Vec::new(), Acks::default());
-        loop {
-            let (kind, length) = (stream.read_u8().await?, stream.read_u32_le().await?);
-            if length > MAX_MESSAGE_BYTES {
-                return Err(ErrorKind::InvalidData.into());
-            }
-            message.resize(length as usize, 0);
-            for (nth, part) in message.chunks_mut(SIGN_OF_LIFE_BYTES).enumerate() {
-                if nth > 0 {
-                    self.copies.arriving(from);
-                }
-                stream.read_exact(part).await?;
-            }
-            match kind {
-                RAFT => self.copies.receive(&message),
-                MODULE => {
-                    let (compiler, module) = (self.shared.compiler.clone(), std::mem::take(&mut message));
-                    self.shared.side.spawn_blocking(move || drop(compiler.prepare(&module)));
-                }
-                _ => return Err(ErrorKind::InvalidData.into()),
-            }
-            let (socket, tls) = stream.get_ref();
-            if socket.buffer().is_empty() && tls.wants_read() {
-                acks.note_read(socket.get_ref());
-            }
-            message.clear();
-            message.shrink_to(KEPT_BUFFER_BYTES);
-        }
     }
 }

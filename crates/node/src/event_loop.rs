@@ -1,6 +1,9 @@
 //! The kernel thread's loop. It sleeps until there is input or a timer is due, and never polls.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, bail};
 use vatkeep_copies::Copies;
@@ -19,6 +22,7 @@ use crate::{
     mailbox::Input,
     queries::View,
     relay::Lead,
+    relief::Chore,
     running::Running,
     shared::{Condition, Shared, lock},
 };
@@ -27,6 +31,9 @@ use crate::{
 const STOP_PATIENCE_US: u64 = 2_000_000;
 /// How often a leader that cannot run a vat says so to its copy.
 const STEP_ASIDE_GAP_US: u64 = 1_000_000;
+/// How long a sync may keep the loop before another thread takes it. With copies, the followers could be committing.
+const PATIENCE: Duration = Duration::from_millis(100);
+const PATIENCE_WITH_COPIES: Duration = Duration::from_millis(20);
 
 pub(crate) struct EventLoop {
     shared: Arc<Shared>,
@@ -49,6 +56,8 @@ pub(crate) struct EventLoop {
     /// As the port was last told.
     refusal: Option<vatkeep_kernel::Refusal>,
     load: Load,
+    /// The last chore was to read for the copy.
+    was_reading: bool,
     /// Last, so that the gateway outlasts the store.
     home: Home,
 }
@@ -74,49 +83,85 @@ impl EventLoop {
             leader: None,
             refusal: None,
             load: Load::default(),
+            was_reading: false,
             home,
         };
         this.list_copies();
         Ok(this)
     }
 
-    /// Runs until it has stopped, or has a sync for its own thread to make. After that, call it again.
-    pub fn run(&mut self) -> Result<Option<DueSync>> {
+    /// Runs until it has stopped, or has a chore for its own thread. After that, call it again.
+    pub fn run(&mut self) -> Result<Option<Chore>> {
         let shared = self.shared.clone();
         let _context = shared.home.enter();
-        if self.running.as_ref().is_some_and(|running| running.engine.is_watching()) {
-            self.home.look();
-        }
-        self.step(Self::take_inputs)?;
-        while !self.has_stopped() {
-            if let Some(percent) = self.load.review(shared.started.elapsed().as_micros() as u64) {
-                self.running.iter_mut().for_each(|running| running.engine.note_load(percent));
-            }
-            let is_apart = self.home.set_apart(self.load.help == Help::SyncsAndSockets);
-            self.running.iter_mut().for_each(|running| running.set_help(self.load.help, is_apart));
-            let has_work = self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready);
-            if has_work || !self.inputs.is_empty() {
+        shared.mailbox.set_shelved(false);
+        let mut is_turn_due = if std::mem::take(&mut self.was_reading) {
+            shared.mailbox.has_mail()
+                || self.has_work()
+                || self.deadline().is_some_and(|at| at <= Instant::now())
+        } else {
+            if self.running.as_ref().is_some_and(|running| running.engine.is_watching()) {
                 self.home.look();
-            } else if let Some(until) = self.running.as_ref().and_then(Running::rests_until) {
-                self.home.rest(&shared.mailbox, until);
-            } else {
-                let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.wake_at());
-                let deadline =
-                    wake_at_us.and_then(|us| shared.started.checked_add(Duration::from_micros(us)));
-                if self.running.as_ref().is_some_and(|it| !it.engine.has_batch() && !it.engine.is_watching())
-                {
-                    shared.mailbox.ignore_free_log();
-                }
-                self.home.wait(&shared.mailbox, deadline);
+            }
+            self.step(Self::take_inputs)?;
+            false
+        };
+        while !self.has_stopped() {
+            if !std::mem::take(&mut is_turn_due) {
+                self.pause();
+                self.was_reading = self.home.take_news();
+            }
+            if self.was_reading {
+                let reading = self.home.loan.as_ref().expect("only a loan has news").reading();
+                return Ok(Some(self.leave_for(reading)));
             }
             self.step(Self::take_inputs)?;
             self.step(Self::turn)?;
-            if let Some(sync) = self.running.as_mut().and_then(|running| running.log.due_sync.take()) {
-                return Ok(Some(sync));
+            if let Some(mut sync) = self.running.as_mut().and_then(|running| running.log.due_sync.take()) {
+                self.home.loan = self.home.loan.take().or_else(|| self.keeper.as_ref()?.lend_reading());
+                if let Some(loan) = &mut self.home.loan {
+                    sync = loan.after(sync);
+                }
+                return Ok(Some(self.leave_for(sync)));
             }
         }
         self.home.write_last_replies();
         Ok(None)
+    }
+
+    fn leave_for(&self, work: DueSync) -> Chore {
+        self.shared.mailbox.set_shelved(true);
+        Chore { work, patience: if self.copies().is_some() { PATIENCE_WITH_COPIES } else { PATIENCE } }
+    }
+
+    fn has_work(&self) -> bool {
+        !self.inputs.is_empty()
+            || self.stop_by_us.is_none() && self.running.as_ref().is_some_and(Running::is_ready)
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        let wake_at_us = self.stop_by_us.or_else(|| self.running.as_ref()?.wake_at())?;
+        self.shared.started.checked_add(Duration::from_micros(wake_at_us))
+    }
+
+    /// Takes in what the sockets have, after sleeping if there is nothing to do.
+    fn pause(&mut self) {
+        if let Some(percent) = self.load.review(self.shared.started.elapsed().as_micros() as u64) {
+            self.running.iter_mut().for_each(|running| running.engine.note_load(percent));
+        }
+        let is_apart = self.home.set_apart(self.load.help == Help::SyncsAndSockets);
+        self.running.iter_mut().for_each(|running| running.set_help(self.load.help, is_apart));
+        let mailbox = &self.shared.mailbox;
+        if self.has_work() {
+            self.home.look();
+        } else if let Some(until) = self.running.as_ref().and_then(Running::rests_until) {
+            self.home.rest(mailbox, until);
+        } else {
+            if self.running.as_ref().is_some_and(|it| !it.engine.has_batch() && !it.engine.is_watching()) {
+                mailbox.ignore_free_log();
+            }
+            self.home.wait(mailbox, self.deadline());
+        }
     }
 
     fn step(&mut self, step: fn(&mut Self) -> Result<()>) -> Result<()> {
@@ -356,7 +401,7 @@ impl EventLoop {
     fn drop_kernel(&mut self, role: Role) {
         self.shared.relays.set_lead(self.leader.map_or(Lead::Unknown, Lead::At));
         self.port.set_role(role);
-        self.running = None;
+        (self.running, self.home.loan) = (None, None);
         self.shared.alarm(Condition::Space, None);
         lock(&self.shared.figures).store = None;
     }

@@ -41,7 +41,7 @@ impl Help {
 #[derive(Default)]
 pub(crate) struct Load {
     began_us: u64,
-    /// By the thread, and by the process.
+    /// By the thread, and by the process. The second is asked for only if there is help, since it goes through every thread.
     used: [Duration; 2],
     /// Unless the thread was quiet in the last window.
     starved: Option<Duration>,
@@ -62,7 +62,9 @@ impl Load {
     pub fn review(&mut self, now_us: u64) -> Option<u64> {
         let window_us = Some(now_us - self.began_us).filter(|us| *us >= WINDOW_US)?;
         let percent = |now: Duration, before| 100 * now.saturating_sub(before).as_micros() as u64 / window_us;
-        let before = replace(&mut self.used, [thread_time(), process_time()]);
+        let before = replace(&mut self.used, [thread_time(), Duration::ZERO]);
+        let is_asked = self.help != Help::None || percent(self.used[0], before[0]) >= BUSY_PERCENT;
+        self.used[1] = if is_asked { process_time() } else { Duration::ZERO };
         let used = [0, 1].map(|nth| percent(self.used[nth], before[nth]));
         (self.began_us, self.help) = (now_us, self.help.after(used));
         let before = replace(&mut self.starved, (used[0] >= QUIET_PERCENT).then(starved_time));

@@ -8,7 +8,7 @@ use std::{
     future::poll_fn,
     pin::Pin,
     sync::Arc,
-    task::{Poll, Wake, Waker},
+    task::{Context, Poll, Wake, Waker},
     thread::{self, Thread},
     time::{Duration, Instant},
 };
@@ -21,7 +21,7 @@ use tokio::{
 };
 use vatkeep_gateway::Port;
 
-use crate::{annexes::Annexes, help::Load, mailbox::Mailbox};
+use crate::{annexes::Annexes, carrier::Loan, help::Load, mailbox::Mailbox};
 
 /// How long a stopping kernel's last replies have to be written.
 const LAST_REPLIES: Duration = Duration::from_millis(10);
@@ -37,6 +37,9 @@ pub(crate) struct Home {
     has_cores: bool,
     /// The other thread ends when this is dropped.
     apart: Option<oneshot::Sender<()>>,
+    pub loan: Option<Loan>,
+    /// The other copies have sent something that the loop is to read.
+    has_news: bool,
 }
 
 struct Unpark(Thread);
@@ -80,11 +83,14 @@ impl Home {
             runtime: Arc::new(runtime),
             has_cores: thread::available_parallelism().is_ok_and(|cores| cores.get() >= LEAST_CORES),
             apart: None,
+            loan: None,
+            has_news: false,
         }
     }
 
     /// Returns whether another thread now drives it.
     pub fn set_apart(&mut self, is_wanted: bool) -> bool {
+        self.loan.take_if(|loan| is_wanted || loan.has_ended());
         if !is_wanted {
             self.apart = None;
         } else if self.apart.is_none() && self.has_cores {
@@ -95,6 +101,12 @@ impl Home {
             self.apart = started.is_ok().then_some(apart);
         }
         self.apart.is_some()
+    }
+
+    /// Whether the loop should [read](Loan::reading) for its copy.
+    pub fn take_news(&mut self) -> bool {
+        let has_more = |loan: &Loan| loan.take_news(&mut Context::from_waker(Waker::noop()));
+        std::mem::take(&mut self.has_news) || self.loan.as_ref().is_some_and(has_more)
     }
 
     /// Takes in what the sockets have, without waiting.
@@ -132,7 +144,10 @@ impl Home {
         }
         let mut has_slept = false;
         self.runtime.block_on(poll_fn(|context| {
-            if mailbox.poll(context.waker()) || deadline.is_some() && timer.as_mut().poll(context).is_ready()
+            self.has_news = self.loan.as_ref().is_some_and(|loan| loan.take_news(context));
+            if self.has_news
+                || mailbox.poll(context.waker())
+                || deadline.is_some() && timer.as_mut().poll(context).is_ready()
             {
                 return Poll::Ready(());
             }
@@ -140,19 +155,24 @@ impl Home {
             Poll::Pending
         }));
         // Mail that never stops must not keep the gateway and the sockets from being polled.
-        if has_slept { self.run_tasks() } else { self.look() }
+        if !has_slept {
+            self.look()
+        }
     }
 
     /// Like `wait`, but no socket or client ends it, so all that they bring meanwhile costs one wake-up.
-    pub fn rest(&self, mailbox: &Mailbox, until: Instant) {
-        park(mailbox, true, Some(until));
+    pub fn rest(&mut self, mailbox: &Mailbox, until: Instant) {
+        match &self.loan {
+            Some(loan) => self.has_news = loan.rest(mailbox, until),
+            None => park(mailbox, true, Some(until)),
+        }
         if until <= Instant::now() {
             self.look();
         }
     }
 
     pub fn write_last_replies(&mut self) {
-        self.apart = None;
+        (self.apart, self.loan) = (None, None);
         self.runtime.block_on(async { sleep(LAST_REPLIES).await });
     }
 }

@@ -6,18 +6,18 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tokio::{runtime::Handle, sync::mpsc};
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
-use vatkeep_copies::{Copies, InHand, Packets, Role};
+use vatkeep_copies::{Copies, InHand, Inlet, Packets, Role};
 use vatkeep_store::{Disk, Events, Options, Solo, Store};
 use vatkeep_wire::KernelId;
 
 use crate::{
-    carrier::Carrier,
+    carrier::{Carrier, Loan, Readers},
     connect::listen,
     mailbox::Input,
     shared::{Shared, lock},
 };
 
-/// Dropping it waits for the disk work in progress.
+/// Dropping one that is alone waits for the disk work in progress. One with copies is dropped only as the process ends.
 pub(crate) enum Keeper {
     Alone { _solo: Solo },
     WithCopies { carrier: Carrier, copies: Arc<Copies> },
@@ -25,7 +25,7 @@ pub(crate) enum Keeper {
 
 struct Post {
     shared: Arc<Shared>,
-    readers: Handle,
+    readers: Arc<Readers>,
     /// Each replaces what its sender said before, and is not sent again.
     notices: mpsc::UnboundedSender<Bytes>,
 }
@@ -91,8 +91,12 @@ impl vatkeep_copies::Post for Post {
         self.shared.certificate_fault().is_some()
     }
 
-    fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
-        self.readers.spawn(async { job() });
+    fn before_tick(&self, inlet: &Inlet) {
+        self.readers.before_tick(inlet);
+    }
+
+    fn relieve_reader(&self) {
+        self.readers.relieve();
     }
 }
 
@@ -131,15 +135,15 @@ impl Keeper {
         let _side = shared.side.enter();
         let listener = listen(config.listen)
             .with_context(|| format!("cannot listen for copies on {}", config.listen))?;
-        let threads = Carrier::threads()?;
+        let readers = Readers::new(shared.clone())?;
         let hearer = shared.clone();
         let notices = in_turn(&shared.side, move |bytes: Bytes| hearer.hear_roster_notice(&bytes));
-        let post = Arc::new(Post { shared: shared.clone(), readers: threads.handle().clone(), notices });
-        let copies = Arc::new(Copies::start(disk, options, settings, events, post));
+        let post = Arc::new(Post { shared: shared.clone(), readers: readers.clone(), notices });
+        let copies = Arc::new(Copies::start(disk, options, settings, events, post)?);
         lock(&shared.figures).copies = Arc::downgrade(&copies);
         shared.announce_roster();
         Ok(Self::WithCopies {
-            carrier: Carrier::start(shared.clone(), &config, copies.clone(), threads, listener),
+            carrier: Carrier::start(shared.clone(), &config, copies.inlet(), readers, listener),
             copies,
         })
     }
@@ -149,6 +153,11 @@ impl Keeper {
             Self::Alone { .. } => None,
             Self::WithCopies { copies, .. } => Some(copies),
         }
+    }
+
+    pub fn lend_reading(&self) -> Option<Loan> {
+        let Self::WithCopies { carrier, .. } = self else { return None };
+        carrier.lend_reading().ok()
     }
 
     pub fn set_members(&self, config: &crate::Copies) {
@@ -163,7 +172,11 @@ impl Keeper {
 impl Drop for Keeper {
     /// While the carrier is still there.
     fn drop(&mut self) {
-        self.copies().inspect(|copies| copies.leave());
+        if let Self::WithCopies { copies, .. } = self {
+            copies.leave();
+            // A disk that hangs must not keep the process.
+            std::mem::forget(copies.clone());
+        }
     }
 }
 

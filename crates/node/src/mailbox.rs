@@ -94,6 +94,8 @@ struct Queue {
     is_resting: bool,
     /// Nothing waits for the log to be free, so that news can wait for the next input.
     ignores_free_log: bool,
+    /// The loop is on the [shelf](crate::relief), and so cannot be stuck.
+    is_shelved: bool,
     turns: u64,
     /// The reads on other threads that calls are waiting for, numbered in order.
     reads: BTreeSet<u64>,
@@ -127,6 +129,17 @@ impl Mailbox {
     /// Until the mail is next taken.
     pub fn ignore_free_log(&self) {
         self.lock().ignores_free_log = true;
+    }
+
+    /// The loop is not waiting meanwhile.
+    pub fn set_shelved(&self, is_shelved: bool) {
+        let mut queue = self.lock();
+        (queue.waiting, queue.is_shelved) = (None, is_shelved);
+        queue.turns += 1;
+    }
+
+    pub fn has_mail(&self) -> bool {
+        !self.lock().inputs.is_empty()
     }
 
     /// Whether there is mail. If not, `waker` is woken when there is.
@@ -164,6 +177,6 @@ impl Mailbox {
     /// The loop's turn unless it is waiting for mail, and the oldest read.
     pub fn work_in_hand(&self) -> InHand {
         let queue = self.lock();
-        [queue.waiting.is_none().then_some(queue.turns), queue.reads.first().copied()]
+        [(queue.waiting.is_none() && !queue.is_shelved).then_some(queue.turns), queue.reads.first().copied()]
     }
 }

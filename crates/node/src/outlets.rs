@@ -1,138 +1,150 @@
-//! The sending side of the connections to a kernel's other copies.
+//! The connections to a kernel's other copies, and on which of them each copy is written to.
 //!
-//! Messages are queued under the copy's lock, which keeps their order, and are encrypted and written after it, by
-//! whichever thread queued them. Nothing here waits for a socket, or for another thread that is writing one.
+//! Each copy dials every other, so a pair has two. It uses only the one that the lower number dialled, because TCP's
+//! acknowledgements then ride on answers. But only the process at a copy's address may hear what is meant for that copy, and
+//! any that has the kernel's key can dial. So the higher number first sends a riddle on its own connection, and changes over
+//! when that comes back on the other. Programs before 0.8 drop the riddle, and each copy then writes on its own.
 
 mod modules;
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex},
-    task::{Context, Poll},
 };
 
 use bytes::Bytes;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use vatkeep_copies::Packets;
 
 use self::modules::{Backlog, keep_newest};
-use crate::{PublicKey, pipe::Pipe, shared::lock};
+use crate::{PublicKey, carrier::Wire, shared::lock};
 
 pub(crate) const RAFT: u8 = 0;
 /// A module to compile now. Followers run no vats, and a failover would otherwise wait for the compiler.
 pub(crate) const MODULE: u8 = 1;
-/// Messages are dropped while this much is waiting for one copy.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// A riddle is of the kind [`RAFT`], since earlier programs hang up at any new kind. It begins like no envelope.
+const RIDDLE: [u8; 10] = [0xff; 10];
 
 #[derive(Clone, Default)]
 pub(crate) struct Outlets {
-    by_number: Arc<Mutex<BTreeMap<u64, Arc<Outlet>>>>,
+    by_number: Arc<Mutex<BTreeMap<u64, Pair>>>,
     modules: Arc<Mutex<VecDeque<Bytes>>>,
     /// The key that each copy last said that it has.
     pub keys: watch::Sender<BTreeMap<u64, PublicKey>>,
 }
 
-/// One open connection.
-pub(crate) struct Outlet {
-    /// Each message and its kind.
-    queue: Mutex<Vec<(u8, Bytes)>>,
-    /// Whoever lets go of it looks at the queue again.
-    pipe: Mutex<Pipe>,
-    packets: Mutex<Packets>,
-    modules: Backlog,
-    /// Tells those who are waiting that nothing seems to get through.
-    pub doubts: Notify,
+#[derive(Default)]
+struct Pair {
+    dialled: Option<Arc<Wire>>,
+    accepted: Option<Arc<Wire>>,
+    /// The one of those that both copies write on.
+    shared: Option<Arc<Wire>>,
+    /// This copy has the lower number.
+    is_lower: bool,
+    /// The last that was sent.
+    riddle: Option<Bytes>,
+    modules: Option<Arc<Backlog>>,
 }
 
-impl Outlet {
-    fn flush(&self) {
-        while !lock(&self.queue).is_empty()
-            && let Ok(mut pipe) = self.pipe.try_lock()
-        {
-            let is_blocked = pipe.is_pending();
-            let queue = std::mem::take(&mut *lock(&self.queue));
-            for (kind, message) in queue {
-                if pipe.queued_bytes() < MAX_QUEUED_BYTES {
-                    pipe.push(&[kind]);
-                    pipe.push(&u32::try_from(message.len()).expect("a record is far smaller").to_le_bytes());
-                    pipe.push(&message);
-                }
-            }
-            if !is_blocked && matches!(pipe.flush(), Poll::Ready(Err(_))) {
-                pipe.waker.wake_by_ref();
-            }
-            *lock(&self.packets) += pipe.take_packets();
+pub(crate) fn is_about_wires(message: &[u8]) -> bool {
+    message.starts_with(&RIDDLE)
+}
+
+fn is(wire: &Arc<Wire>, other: &Option<Arc<Wire>>) -> bool {
+    other.as_ref().is_some_and(|other| Arc::ptr_eq(wire, other))
+}
+
+impl Pair {
+    fn outgoing(&self) -> Option<&Arc<Wire>> {
+        self.shared.as_ref().or(self.dialled.as_ref())
+    }
+
+    /// Whenever either connection is new.
+    fn ask(&mut self, is_lower: bool) {
+        self.is_lower = is_lower;
+        if let Some(wire) = self.dialled.as_ref().filter(|_| !is_lower) {
+            let riddle = Bytes::from([&RIDDLE[..], &crate::random::<16>()].concat());
+            wire.send(RAFT, self.riddle.insert(riddle).clone());
         }
-    }
-
-    /// It never ends.
-    pub async fn send_modules(&self) {
-        self.modules
-            .drain(|module| {
-                lock(&self.queue).push((MODULE, module));
-                self.flush();
-            })
-            .await
-    }
-
-    /// Goes on with a write that was blocked. It is ready once the connection has ended.
-    pub fn poll_ended(&self, context: &Context<'_>) -> Poll<()> {
-        let mut pipe = lock(&self.pipe);
-        pipe.waker.clone_from(context.waker());
-        let ended = match pipe.flush() {
-            Poll::Ready(Err(_)) => Poll::Ready(()),
-            // The other end sends nothing, so anything to read means that it has gone.
-            _ => pipe.read(|_| {}).map(drop),
-        };
-        drop(pipe);
-        self.flush();
-        ended
     }
 }
 
 impl Outlets {
-    pub fn open(&self, to: u64, pipe: Pipe) -> Arc<Outlet> {
+    /// Returns the modules that are to be sent on it.
+    pub fn open_dialled(&self, this: u64, wire: &Arc<Wire>) -> Arc<Backlog> {
         let modules = lock(&self.modules);
-        let outlet = Arc::new(Outlet {
-            queue: Mutex::default(),
-            pipe: Mutex::new(pipe),
-            modules: Backlog::new(modules.clone()),
-            packets: Mutex::default(),
-            doubts: Notify::new(),
-        });
-        lock(&self.by_number).insert(to, outlet.clone());
-        outlet
+        let mut pairs = lock(&self.by_number);
+        let pair = pairs.entry(wire.copy).or_default();
+        (pair.dialled, pair.shared) = (Some(wire.clone()), None);
+        pair.ask(this < wire.copy);
+        pair.modules.insert(Arc::new(Backlog::new(modules.clone()))).clone()
     }
 
-    pub fn close(&self, to: u64) {
-        lock(&self.by_number).remove(&to);
+    /// A copy's new connection ends its last one.
+    pub fn open_accepted(&self, this: u64, wire: &Arc<Wire>) {
+        let mut pairs = lock(&self.by_number);
+        let pair = pairs.entry(wire.copy).or_default();
+        if let Some(last) = pair.accepted.replace(wire.clone()) {
+            pair.shared.take_if(|shared| Arc::ptr_eq(shared, &last));
+            last.retire();
+            last.cut();
+        }
+        pair.ask(this < wire.copy);
     }
 
+    /// For a message that [is about the wires](is_about_wires).
+    pub fn hear(&self, wire: &Arc<Wire>, riddle: &[u8]) {
+        let mut pairs = lock(&self.by_number);
+        let Some(pair) = pairs.get_mut(&wire.copy).filter(|pair| is(wire, &pair.accepted)) else { return };
+        match (&pair.riddle, &pair.dialled) {
+            (Some(ours), _) if ours == riddle => pair.shared = Some(wire.clone()),
+            (_, Some(dialled)) if pair.is_lower => {
+                dialled.send(RAFT, Bytes::copy_from_slice(riddle));
+                pair.shared = Some(dialled.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// Nothing more is written on it. Returns false if the pair was using the other connection.
+    pub fn close(&self, wire: &Arc<Wire>) -> bool {
+        let mut pairs = lock(&self.by_number);
+        let Some(pair) = pairs.get_mut(&wire.copy) else { return false };
+        for place in [&mut pair.dialled, &mut pair.accepted, &mut pair.shared] {
+            place.take_if(|it| Arc::ptr_eq(it, wire));
+        }
+        pair.shared.is_none()
+    }
+
+    /// See [`vatkeep_copies::Output::Redial`].
     pub fn doubt(&self, to: u64) {
-        lock(&self.by_number).get(&to).inspect(|outlet| outlet.doubts.notify_waiters());
+        if let Some(Pair { dialled, shared, .. }) = lock(&self.by_number).get(&to) {
+            dialled.iter().chain(shared).filter(|wire| !wire.is_new()).for_each(|wire| wire.cut());
+        }
     }
 
     pub fn take_packets(&self) -> Vec<(u64, Packets)> {
-        lock(&self.by_number)
-            .iter()
-            .map(|(&to, outlet)| (to, std::mem::take(&mut *lock(&outlet.packets))))
-            .collect()
+        let pairs = lock(&self.by_number);
+        pairs.iter().filter_map(|(&to, pair)| Some((to, pair.outgoing()?.take_packets()))).collect()
     }
 
     pub fn close_all(&self) {
-        lock(&self.by_number).clear();
+        for Pair { dialled, accepted, .. } in std::mem::take(&mut *lock(&self.by_number)).into_values() {
+            dialled.into_iter().chain(accepted).for_each(|wire| wire.cut());
+        }
     }
 
     /// With no connection, the message is lost.
     pub fn queue(&self, to: u64, message: Bytes) {
-        if let Some(outlet) = lock(&self.by_number).get(&to) {
-            lock(&outlet.queue).push((RAFT, message));
+        if let Some(wire) = lock(&self.by_number).get(&to).and_then(Pair::outgoing) {
+            wire.queue(RAFT, message);
         }
     }
 
+    /// The pair may have changed over since a message was queued.
     pub fn flush(&self, to: u64) {
-        let outlet = lock(&self.by_number).get(&to).cloned();
-        outlet.inspect(|outlet| outlet.flush());
+        let wires = lock(&self.by_number).get(&to).map(|pair| [pair.dialled.clone(), pair.accepted.clone()]);
+        wires.into_iter().flatten().flatten().for_each(|wire| wire.flush());
     }
 
     /// Has the other copies compile a module that the leader is about to run.
@@ -140,8 +152,8 @@ impl Outlets {
         let mut modules = lock(&self.modules);
         if modules.iter().all(|kept| kept != module) {
             let module = Bytes::copy_from_slice(module);
-            for outlet in lock(&self.by_number).values() {
-                outlet.modules.push(module.clone());
+            for backlog in lock(&self.by_number).values().filter_map(|pair| pair.modules.as_ref()) {
+                backlog.push(module.clone());
             }
             keep_newest(&mut modules, module);
         }

@@ -16,9 +16,8 @@ use tokio::{
     net::TcpStream,
     runtime::Handle,
 };
-use vatkeep_copies::Packets;
 
-use self::congestion::Congestion;
+pub(crate) use self::congestion::Congestion;
 use crate::connect::Stream;
 
 const KEPT_BUFFER_BYTES: usize = 32 << 10;
@@ -74,11 +73,6 @@ impl Pipe {
     pub fn is_delivering(&self) -> bool {
         let info = congestion::tcp_info(self.stream.get_ref().0.get_ref().as_fd());
         info.is_ok_and(|info| info.tcpi_unacked == 0 && info.tcpi_probes == 0)
-    }
-
-    /// Those since the last call.
-    pub fn take_packets(&mut self) -> Packets {
-        std::mem::take(&mut self.congestion.packets)
     }
 
     pub fn flush(&mut self) -> Poll<io::Result<()>> {

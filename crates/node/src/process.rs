@@ -1,5 +1,5 @@
-//! Starting and stopping. A process has six threads: the kernel's (cranks, peers' sockets and the gateway), the side
-//! thread (handshakes and signals) and one that keeps its pool open, the store's two and the allocator's. Copies add up to six more, a busy kernel one for its
+//! Starting and stopping. A process has seven threads: the kernel's (cranks, peers' sockets and the gateway), the first, which watches that, the side
+//! thread (handshakes and signals) and one that keeps its pool open, the store's two and the allocator's. Copies add up to seven more, a busy kernel one for its
 //! sockets, and a hub a few more. Compiling and backups borrow another while they run.
 
 use std::{
@@ -71,12 +71,13 @@ fn run_with(dir: &Dir, open: impl FnOnce() -> Result<Arc<dyn Disk>>) -> Result<(
     let side = Builder::new_multi_thread()
         .worker_threads(side_threads)
         .thread_name("side")
-        .thread_keep_alive(Duration::from_secs(1))
+        // Longer than between two looks at the copies' lists, so that each does not start a thread.
+        .thread_keep_alive(Duration::from_secs(3))
         .enable_all()
         .build()?;
     vatkeep_api::blocking::wait_for_threads(side.handle());
     let (its_dir, its_side) = (dir.clone(), side.handle().clone());
-    let ended = crate::relief::run(side.handle().clone(), move || begin(&its_dir, disk, its_side, hangups));
+    let ended = crate::relief::run(move || begin(&its_dir, disk, its_side, hangups));
     side.shutdown_background();
     ended
 }

@@ -25,6 +25,8 @@ use vatkeep_engine::{Closing, ConnId, Engine, Side};
 use vatkeep_kernel::LinkError;
 use vatkeep_wire::KernelId;
 
+#[cfg(test)]
+pub(crate) use self::pumps::tests::connected_pair;
 use self::{
     detours::{Detour, Summons},
     line::Line,

@@ -68,6 +68,10 @@ pub trait Append: Send {
     /// The ticket for outputs that have no record of their own. With one copy it is the last ticket, which may be
     /// durable already or zero. With three it also proves that this copy still leads.
     fn barrier(&mut self) -> u64;
+    /// Like `barrier`, as `append_here` is like `append`. Its [`DueSync`] stands for any earlier one too.
+    fn barrier_here(&mut self) -> (u64, Option<DueSync>) {
+        (self.barrier(), None)
+    }
     /// Tells any other copies which incarnation the kernel runs as. Its boot's record must be durable.
     fn set_incarnation(&mut self, _incarnation: u64) {}
     /// Tells any other copies that the kernel's members know of no later history, so its successors need not ask them.

@@ -1,7 +1,7 @@
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use vatkeep_copies::{Config, Copies, InHand, Post};
+use vatkeep_copies::{Config, Copies, InHand, Inlet, Post, ReaderSync};
 use vatkeep_store::{Event, Options, SimDisk, Store};
 
 use crate::world::{Kernel, numbered};
@@ -9,7 +9,6 @@ use crate::world::{Kernel, numbered};
 enum Mail {
     Message(u64, Bytes),
     Event(u64, Event),
-    Job(Box<dyn FnOnce() + Send>),
 }
 
 struct Postbox(mpsc::Sender<Mail>);
@@ -43,9 +42,13 @@ impl Post for Postbox {
         false
     }
 
-    fn run_by_reader(&self, job: Box<dyn FnOnce() + Send>) {
-        _ = self.0.send(Mail::Job(job));
-    }
+    fn before_tick(&self, _: &Inlet) {}
+
+    fn relieve_reader(&self) {}
+}
+
+fn deliver(copy: &Option<Copies>, message: &[u8]) {
+    copy.iter().filter_map(|copy| copy.inlet().receive([message])).for_each(ReaderSync::run);
 }
 
 fn start(disks: &[SimDisk; 3]) -> ([Option<Copies>; 3], mpsc::Receiver<Mail>) {
@@ -54,7 +57,7 @@ fn start(disks: &[SimDisk; 3]) -> ([Option<Copies>; 3], mpsc::Receiver<Mail>) {
         let config = Config { may_found: this == 1, message_bytes: 2048, ..Config::new(this, vec![1, 2, 3]) };
         let (events, disk) = (post.clone(), Arc::new(disks[this as usize - 1].clone()));
         let events = Arc::new(move |event| _ = events.send(Mail::Event(this, event)));
-        Some(Copies::start(disk, Options::tiny(), config, events, Arc::new(Postbox(post.clone()))))
+        Some(Copies::start(disk, Options::tiny(), config, events, Arc::new(Postbox(post.clone()))).unwrap())
     });
     (copies, mail)
 }
@@ -73,8 +76,7 @@ fn on_threads_copies_that_are_filled_in_a_hurry_have_every_row() {
     let is_filled = |copy: &Copies| copy.status().checkpoints_received > 0;
     for mail in mail.iter().take_while(|_| !copies[1..].iter().flatten().all(is_filled)) {
         match mail {
-            Mail::Message(to, bytes) => copies[to as usize - 1].iter().for_each(|copy| copy.receive(&bytes)),
-            Mail::Job(job) => job(),
+            Mail::Message(to, bytes) => deliver(&copies[to as usize - 1], &bytes),
             Mail::Event(..) => {}
         }
     }
@@ -91,7 +93,7 @@ fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
     let (mut stopped, mut last_ticket) = (None, 0);
     for mail in &mail {
         match mail {
-            Mail::Message(to, bytes) => copies[to as usize - 1].iter().for_each(|copy| copy.receive(&bytes)),
+            Mail::Message(to, bytes) => deliver(&copies[to as usize - 1], &bytes),
             Mail::Event(_, Event::Lead(mut tenure)) if stopped.is_none() => {
                 (0..97).for_each(|number| _ = tenure.log.stage(numbered(number, 7)));
                 tenure.log.append(numbered(97, 7));
@@ -103,7 +105,6 @@ fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
                 return assert_eq!(Kernel::boot(0, &tenure.store).unwrap().history, [7; 100]);
             }
             Mail::Event(copy, Event::Durable { ticket, .. }) if ticket == last_ticket => stopped = Some(copy),
-            Mail::Job(job) => job(),
             Mail::Event(..) => {}
         }
         if let Some(leader) = stopped

@@ -18,7 +18,7 @@ pub(super) fn keep_newest(modules: &mut VecDeque<Bytes>, module: Bytes) {
     }
 }
 
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     modules: Mutex<VecDeque<Bytes>>,
     has_grown: Notify,
 }

@@ -40,7 +40,9 @@ impl Congestion {
             self.control = Some("bbr");
         }
         let info = tcp_info(socket)?;
-        let wanted = self.count(info.tcpi_data_segs_out, info.tcpi_total_retrans, now);
+        // An acknowledgement that waits for an answer to ride on can cause a repeat, which the other end then reports.
+        let resent = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
+        let wanted = self.count(info.tcpi_data_segs_out, resent, now);
         if let Some(control) = self.control.as_mut().filter(|control| **control != wanted) {
             set_tcp_congestion(socket, wanted)?;
             *control = wanted;
@@ -50,6 +52,8 @@ impl Congestion {
 
     /// Returns the control that suits the link.
     fn count(&mut self, sent: u32, resent: u32, now: Instant) -> &'static str {
+        // It goes back when a repeat that was counted proves needless.
+        let resent = if resent.wrapping_sub(self.resent).cast_signed() < 0 { self.resent } else { resent };
         if resent != self.resent {
             self.lost_at = Some(now);
         }
@@ -91,7 +95,7 @@ mod tests {
     #[test]
     fn a_link_uses_bbr_only_for_a_while_after_each_loss() {
         let (mut congestion, began) = (Congestion::default(), Instant::now());
-        let chosen = [(0, 0), (1, 2), (8, 2), (10, 2)]
+        let chosen = [(0, 0), (1, 2), (8, 1), (10, 2)]
             .map(|(s, resent)| congestion.count(100, resent, began + Duration::from_secs(s)));
         assert_eq!((chosen, congestion.packets.lost), (["reno", "bbr", "bbr", "reno"], 2));
     }

@@ -133,4 +133,4 @@ impl Pumps {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

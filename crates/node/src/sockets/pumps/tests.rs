@@ -13,7 +13,7 @@ use crate::{
 /// Far more than the buffers of a line, TLS and a socket hold.
 const TOTAL_BYTES: usize = 32 << 20;
 
-async fn connect() -> [Connection; 2] {
+pub(crate) async fn connected_pair() -> [Connection; 2] {
     let keys = [Key::generate(), Key::generate()];
     let members = [0, 1].map(|nth| Member {
         id: KernelId([nth as u8; 8]),
@@ -42,7 +42,9 @@ async fn lines_that_threads_watch_carry_floods_both_ways_in_order_and_report_the
     let mut pumps = Pumps::new(mailbox.clone(), &Handle::current(), Annexes::for_cores(4));
     let mut conns = (0..).map(ConnId);
     let mut lines = Vec::from_iter(
-        connect().await.map(|connection| Arc::new(Line::new(conns.next().unwrap(), connection.stream))),
+        connected_pair()
+            .await
+            .map(|connection| Arc::new(Line::new(conns.next().unwrap(), connection.stream))),
     );
     let threads = Vec::from_iter(lines.iter().map(|line| pumps.adopt(line, line.conn.0 > 0)));
     assert_eq!(threads, [0, 1]);
@@ -91,7 +93,7 @@ async fn lines_that_threads_watch_carry_floods_both_ways_in_order_and_report_the
 
 #[tokio::test]
 async fn a_line_reports_part_of_a_tls_record() {
-    let [mut near, far] = connect().await;
+    let [mut near, far] = connected_pair().await;
     let line = Line::new(ConnId(0), far.stream);
     let start_of_4_kib = [23, 3, 3, 16, 0, 1, 2, 3];
     tokio::io::AsyncWriteExt::write_all(near.stream.get_mut().0, &start_of_4_kib).await.unwrap();
