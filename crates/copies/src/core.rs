@@ -265,7 +265,8 @@ impl Core {
 
     /// When to call `tick`. Any step may bring it forward.
     pub fn wake_at(&self) -> u64 {
-        self.wake_at + self.spare_ticks * self.context.config.tick_us
+        let overdue_at = self.running.as_ref().and_then(Running::overdue_at_us);
+        (self.wake_at + self.spare_ticks * self.context.config.tick_us).min(overdue_at.unwrap_or(u64::MAX))
     }
 
     /// Call it before each step. It times syncs and round trips.
@@ -274,7 +275,9 @@ impl Core {
         while self.spare_ticks > 0 && self.wake_at <= now_us {
             let in_hand = self.context.in_hand.take();
             self.running.iter_mut().for_each(Running::excuse_lateness);
+            let (due_us, beat_us) = (self.wake_at, self.context.beat_us());
             self.wake_at += self.beat();
+            self.running.iter_mut().for_each(|running| running.backdate_waking(due_us, beat_us));
             self.context.in_hand = in_hand;
         }
         if matches!(self.rest, Rest::Napping | Rest::Dozing) {
@@ -308,6 +311,8 @@ impl Core {
         if now_us >= self.wake_at {
             let sleep_us = self.beat();
             self.wake_at = (self.wake_at + sleep_us).max(now_us + sleep_us * 3 / 4);
+        } else {
+            self.step(|_, _| Ok(()));
         }
     }
 

@@ -7,8 +7,9 @@
 //!
 //! A copy that is resumed from a snapshot of its memory keeps its session. So a stamp also counts its exchanges: the times
 //! that it has gone there and back. Any copy that has had two since the snapshot then drops what the resumed one says,
-//! and echoes a stamp that it has yet to give.
+//! and echoes a stamp that it has yet to give. Two copies that seldom talk learn each other's stamps by [`Hearsay`].
 
+use serde::{Deserialize, Serialize};
 use vatkeep_store::Position;
 
 use crate::{
@@ -18,20 +19,58 @@ use crate::{
     measures::{Delays, Losses, Times},
     message::{Body, Envelope, Lineage, Outlook, Past, Pledge, Report, Stamp, Standing, VERSION, Vitals},
     rejoin::recency,
+    running::Leeway,
     service::Service,
 };
 
 /// A copy that has been silent for this long is reported as unreachable.
 const SILENT_TICKS: u64 = 30;
 
+/// Each message among three copies tells its receiver how far the exchanges with the third have got. So a copy that is
+/// resumed is found out by one that has heard from *either* of the others since, and not only from itself.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Hearsay {
+    pub third: u64,
+    /// The sender's stamp for the third, and the third's for the sender.
+    #[serde(with = "whole")]
+    pub senders: Stamp,
+    #[serde(with = "whole")]
+    pub thirds: Stamp,
+    /// The receiver's for the third, as far as the sender has heard.
+    #[serde(with = "whole")]
+    pub receivers: Stamp,
+}
+
+/// For a stamp with its exchanges.
+mod whole {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Stamp;
+
+    pub fn serialize<S: Serializer>(stamp: &Stamp, to: S) -> Result<S::Ok, S::Error> {
+        (stamp, stamp.exchanges).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Stamp, D::Error> {
+        <(Stamp, u64)>::deserialize(from).map(|(stamp, exchanges)| Stamp { exchanges, ..stamp })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Link {
     pub ours: Stamp,
     pub theirs: Stamp,
+    /// A third copy, and the latest stamp that this one is said to have had for it.
+    pub said: (u64, Stamp),
     pub heard_at_beat: Option<u64>,
     /// When anything last came from it, even part of a long message. A stale one shows only that it does not hear us.
     pub stirred_at_tick: u64,
     pub appended_at_beat: u64,
+    /// When this copy, as its leader, last sent it anything that shows so.
+    pub led_at_tick: u64,
+    /// Since when that has asked for an answer, and nothing has come.
+    pub unanswered_since_tick: Option<u64>,
+    pub leeway: Leeway,
     pub reported_at_tick: u64,
     /// The newest that its present session reads.
     pub format: u32,
@@ -91,7 +130,7 @@ impl Link {
         if !envelope.echo.is_like(self.ours) || (is_current && !is_recent) {
             return Verdict::Stale;
         }
-        self.stirred_at_tick = beat / BEATS_PER_TICK;
+        (self.stirred_at_tick, self.unanswered_since_tick) = (beat / BEATS_PER_TICK, None);
         (self.heard_at_beat, self.format, self.refused_at_tick) = (Some(beat), envelope.format, None);
         if is_current {
             self.theirs = self.echo_for(envelope);
@@ -126,6 +165,12 @@ impl Link {
         envelope.echo.is_later_than(self.ours)
     }
 
+    pub fn note_said(&mut self, third: u64, stamp: Stamp) {
+        if self.said.0 != third || !self.said.1.is_later_than(stamp) {
+            self.said = (third, stamp);
+        }
+    }
+
     /// The latest stamp that is known of the session which sent it.
     pub fn echo_for(&self, envelope: &Envelope) -> Stamp {
         if self.theirs.is_later_than(envelope.stamp) { self.theirs } else { envelope.stamp }
@@ -140,7 +185,8 @@ impl Link {
 
     pub fn envelope(&self, config: &Config, to: u64, lineage: Option<Lineage>, body: Body) -> Envelope {
         let (from, format) = (config.this, config.format);
-        Envelope { version: VERSION, from, to, stamp: self.ours, echo: self.theirs, lineage, body, format }
+        let (stamp, echo, may_wait, hearsay) = (self.ours, self.theirs, false, None);
+        Envelope { version: VERSION, from, to, stamp, echo, lineage, body, format, may_wait, hearsay }
     }
 
     pub fn heard_within(&self, ticks: u64, now_tick: u64) -> bool {
@@ -214,6 +260,8 @@ mod tests {
             lineage: None,
             body: Body::Knock,
             format: 0,
+            may_wait: false,
+            hearsay: None,
         }
     }
 

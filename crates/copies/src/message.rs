@@ -18,6 +18,7 @@ use crate::{
     arrival::Arrival,
     encode,
     forks::Proof,
+    link::Hearsay,
     members::Pairing,
     raft_log::{from_raft, to_raft},
 };
@@ -38,6 +39,11 @@ pub(crate) struct Envelope {
     /// The sender's [`crate::Config::format`]. It follows the exchanges.
     #[serde(skip)]
     pub format: u32,
+    /// From a leader to its reserve, which need not sync or answer yet. It follows all else but the hearsay.
+    #[serde(skip)]
+    pub may_wait: bool,
+    #[serde(skip)]
+    pub hearsay: Option<Hearsay>,
 }
 
 /// Programs of this format send their exchanges, but not their format. Earlier ones send neither.
@@ -46,6 +52,7 @@ const UNSTATED_FORMAT: u32 = 4;
 impl Envelope {
     pub fn encode(&self) -> Bytes {
         let end = (self.stamp.exchanges, self.echo.exchanges, self.format.saturating_sub(UNSTATED_FORMAT));
+        let aside = (self.may_wait, self.hearsay);
         match &self.body {
             Body::Report(report) => encode(&(
                 self,
@@ -55,11 +62,25 @@ impl Envelope {
                 &report.arrival,
                 end,
                 report.vouches,
+                aside,
+                report.is_calm,
             )),
-            Body::Raft(message) => encode(&(self, message.proof, end)),
-            Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => encode(&(self, digest, end)),
-            _ => encode(&(self, end)),
+            Body::Raft(message) => encode(&(self, message.proof, end, aside)),
+            Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
+                encode(&(self, digest, end, aside))
+            }
+            _ => encode(&(self, end, aside)),
         }
+    }
+
+    /// Whether it acknowledges all the entries that the other does, to the same session.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let (Body::Raft(ours), Body::Raft(theirs)) = (&self.body, &other.body) else { return false };
+        let covers = |(ours, theirs): ((u64, u64), (u64, u64))| ours.0 == theirs.0 && ours.1 >= theirs.1;
+        self.to == other.to
+            && self.stamp.is_like(other.stamp)
+            && self.echo.is_like(other.echo)
+            && ours.acknowledged().zip(theirs.acknowledged()).is_some_and(covers)
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
@@ -78,6 +99,10 @@ impl Envelope {
         envelope.format = least_format.saturating_add(take(&mut rest));
         if let Body::Report(report) = &mut envelope.body {
             report.vouches = take(&mut rest);
+        }
+        (envelope.may_wait, envelope.hearsay) = take(&mut rest);
+        if let Body::Report(report) = &mut envelope.body {
+            report.is_calm = take(&mut rest);
         }
         Some(envelope)
     }
@@ -227,6 +252,9 @@ pub(crate) struct Report {
     /// It has finished listening, or its store is as a clean stop left it. It follows the sender's format.
     #[serde(skip)]
     pub vouches: bool,
+    /// It needs no report at each tick. It follows the hearsay.
+    #[serde(skip)]
+    pub is_calm: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -435,6 +463,12 @@ impl RaftMessage {
             entries: message.entries.iter().map(from_raft).collect(),
             proof,
         }
+    }
+
+    /// The term and the last index of the entries that it acknowledges.
+    fn acknowledged(&self) -> Option<(u64, u64)> {
+        let is_answer = KINDS.get(usize::from(self.kind)) == Some(&MessageType::MsgAppendResponse);
+        (is_answer && !self.reject).then_some((self.term, self.index))
     }
 
     pub fn open(self, from: u64, to: u64) -> Option<eraftpb::Message> {

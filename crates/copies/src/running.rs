@@ -4,6 +4,7 @@
 //! other message waits for the entries before it to be synced, except a heartbeat's answer, which vouches for none,
 //! so that a slow disk causes no election.
 
+mod calm;
 mod choosing;
 mod deferring;
 mod electing;
@@ -22,6 +23,7 @@ mod lineage;
 mod notices;
 mod pulsing;
 mod reporting;
+mod reserve;
 mod screening;
 mod sparing;
 mod standing_by;
@@ -37,7 +39,7 @@ use serde::{Deserialize, Serialize};
 use vatkeep_store::{Error, Kind, Position, Result, Store, Throttle};
 
 use self::freshness::Freshness;
-pub(crate) use self::lineage::Held;
+pub(crate) use self::{lineage::Held, reserve::Leeway};
 use crate::{
     arrival::Receiving,
     core::{BEATS_PER_TICK, Context, Rest},
@@ -45,7 +47,7 @@ use crate::{
     forks::Followed,
     internals::Internals,
     leaving::Leaving,
-    link::Link,
+    link::{Hearsay, Link},
     measures::{Commits, Jitter},
     members::{History, PAIR, Pairing},
     message::{Body, Envelope, Lineage, Pledge, RaftMessage, Report},
@@ -137,6 +139,9 @@ pub(crate) struct Running {
     health: health::Health,
     traffic: pulsing::Traffic,
     idling: idling::Idling,
+    calm: calm::Calm,
+    /// The message of this step has said that its answer may wait.
+    may_wait: bool,
     restraint: Restraint,
     /// The operator took the lead from this copy then, so it is not preferred until it has led again.
     yielded_in_term: Option<u64>,
@@ -155,6 +160,8 @@ struct Unsynced {
     ready_number: u64,
     /// Each is sealed at once, so that it goes to the session that it was meant for.
     messages: Vec<Envelope>,
+    /// It asks for no sync of its own. See `reserve`.
+    may_wait: bool,
 }
 
 fn new_node(store: Store, ballot: Ballot, history: &History, context: &Context) -> RawNode<RaftLog> {
@@ -237,6 +244,8 @@ impl Running {
             health: Default::default(),
             traffic: Default::default(),
             idling: Default::default(),
+            calm: Default::default(),
+            may_wait: false,
             restraint: Restraint::default(),
             yielded_in_term: None,
             request: None,
@@ -326,6 +335,7 @@ impl Running {
         self.choose_leader(context, is_tick);
         self.follow_request(context);
         self.allow_for_ballot(context);
+        self.prepare_for_election(context);
         self.watch_leader(context);
         self.send_saved_at_beat(context, beats);
         self.pulse(context, is_tick);
@@ -336,7 +346,9 @@ impl Running {
         let is_idle = self.is_idle(context);
         let report_ticks = if is_idle { idling::REPORT_TICKS } else { REPORT_TICKS };
         let is_due = self.is_pulsing() || self.has_busy_leader() || context.tick.is_multiple_of(report_ticks);
-        if is_due || !self.has_joined() || self.links.is_empty() {
+        if self.are_all_calm() {
+            self.report_among_followers(context);
+        } else if is_due || !self.has_joined() || self.links.is_empty() {
             self.report_at_tick(context);
         }
         if context.tick.is_multiple_of(REPORT_TICKS) {
@@ -359,9 +371,9 @@ impl Running {
         if self.leads() {
             let writing = self.sending.keys().copied().filter(|&copy| self.may_be_writing(context, copy));
             Vec::from_iter(writing).into_iter().for_each(|copy| self.node.count_as_active(copy));
-            if !is_idle {
+            if !is_idle && !self.is_at_ease() {
                 self.node.tick();
-            } else if context.tick.is_multiple_of(idling::HEARTBEAT_TICKS) {
+            } else if !self.is_pulsing() && context.tick.is_multiple_of(self.heartbeat_ticks(context)) {
                 self.node.ping();
             }
             // Raft's own check can take twice as long, and followers that still hear this copy wait for it.
@@ -370,11 +382,13 @@ impl Running {
             }
             if self.leads() { self.tick_as_leader(context) } else { self.report_to_all(context) }
         }
+        self.look_for_doubts(context);
         Ok(())
     }
 
     /// Does all that Raft has asked for, and tells the owner what has changed.
     pub fn flush(&mut self, context: &mut Context) -> Result<()> {
+        let may_wait = std::mem::take(&mut self.may_wait);
         if self.rejoin.phase == Phase::Listening {
             return Ok(());
         }
@@ -384,16 +398,18 @@ impl Running {
             self.follow_role(context);
             return Ok(());
         }
+        self.review_calm(context);
         self.stand_if_due(context);
         self.save_ballot(context)?;
         while self.node.has_ready() {
-            self.handle_ready(context)?;
+            self.handle_ready(context, may_wait && self.is_at_ease())?;
         }
         if self.paired_at != self.saved.paired_at {
             self.save_ballot(context)?;
         }
         self.disown_earlier_programs(context);
         self.send_saved_if_due(context);
+        self.call_up_reserve(context);
         if let Some(error) = self.node.store().failure.take() {
             return Err(error);
         }
@@ -408,6 +424,7 @@ impl Running {
         self.note_stirring(context);
         self.clear_mark_if_due(context)?;
         self.follow_role(context);
+        self.report_alongside(context);
         Ok(())
     }
 
@@ -438,7 +455,7 @@ impl Running {
         Ok(())
     }
 
-    fn handle_ready(&mut self, context: &mut Context) -> Result<()> {
+    fn handle_ready(&mut self, context: &mut Context, may_wait: bool) -> Result<()> {
         let mut ready = self.node.ready();
         for entry in ready.entries() {
             let entry = from_raft(entry);
@@ -468,17 +485,26 @@ impl Running {
         }
         let (early, late) = (ready.take_messages(), ready.take_persisted_messages());
         let committed = ready.committed_entries().last().map(|entry| entry.index);
-        let mut batch = Unsynced { mark: self.mark, ready_number: ready.number(), messages: Vec::new() };
+        let mut batch =
+            Unsynced { mark: self.mark, ready_number: ready.number(), messages: Vec::new(), may_wait };
         self.node.advance_append_async(ready);
 
         for (message, late) in
             early.into_iter().map(|it| (it, false)).chain(late.into_iter().map(|it| (it, true)))
         {
+            let is_plain_heartbeat =
+                message.msg_type == MessageType::MsgHeartbeat && message.context.is_empty();
+            let fills_gap = is_plain_heartbeat && self.is_at_ease();
+            let Some(message) = (if fills_gap { self.fill_gap(context, message) } else { Some(message) })
+            else {
+                continue;
+            };
             let waits = match message.msg_type {
                 MessageType::MsgSnapshot => {
                     self.begin_transfer(context, message.to);
                     continue;
                 }
+                MessageType::MsgHeartbeatResponse if may_wait => continue,
                 MessageType::MsgHeartbeatResponse => false,
                 // The heir has the whole log now, so this report dates its last record.
                 MessageType::MsgTimeoutNow => {
@@ -560,7 +586,7 @@ impl Running {
     }
 
     pub fn wants_sync(&self) -> bool {
-        !self.unsynced.is_empty()
+        self.unsynced.iter().any(|batch| !batch.may_wait)
     }
 
     /// Only the first voter ever does, since no change leaves fewer than two.
@@ -574,13 +600,17 @@ impl Running {
     }
 
     pub fn synced(&mut self, context: &mut Context, mark: u64) {
-        let mut ready_number = None;
+        let (mut ready_number, mut envelopes) = (None, Vec::<Envelope>::new());
         while let Some(batch) = self.unsynced.pop_front_if(|batch| batch.mark <= mark) {
             ready_number = Some(batch.ready_number);
-            for mut envelope in batch.messages {
-                self.links[&envelope.to].freshen(&mut envelope);
-                context.post(&envelope);
+            for envelope in batch.messages {
+                envelopes.pop_if(|earlier| envelope.supersedes(earlier));
+                envelopes.push(envelope);
             }
+        }
+        for mut envelope in envelopes {
+            self.links[&envelope.to].freshen(&mut envelope);
+            context.post(&envelope);
         }
         if let Some(number) = ready_number {
             self.node.on_persist_ready(number);
@@ -604,8 +634,16 @@ impl Running {
         if message.msg_type == MessageType::MsgAppend {
             self.links.entry(to).and_modify(|link| link.appended_at_beat = context.beat);
         }
+        let is_leaders = matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
+        let may_wait =
+            is_leaders && self.grant_leeway(context, to, message.context.is_empty(), &message.entries);
+        if is_leaders && !may_wait {
+            self.links
+                .entry(to)
+                .and_modify(|link| _ = link.unanswered_since_tick.get_or_insert(context.tick));
+        }
         let proof = self.prove(&message);
-        self.envelope(context, to, Body::Raft(RaftMessage::new(message, proof)))
+        Envelope { may_wait, ..self.envelope(context, to, Body::Raft(RaftMessage::new(message, proof))) }
     }
 
     fn send_raft(&mut self, context: &mut Context, message: Message) {
@@ -615,7 +653,15 @@ impl Running {
 
     fn envelope(&mut self, context: &Context, to: u64, body: Body) -> Envelope {
         let link = self.links.entry(to).or_insert_with(|| Link::new(self.session));
-        link.envelope(&context.config, to, self.lineage, body)
+        let (envelope, said) = (link.envelope(&context.config, to, self.lineage, body), link.said);
+        let third = self.followers().find(|(copy, _)| **copy != to).filter(|_| self.has_three_voters());
+        let hearsay = third.map(|(&third, link)| Hearsay {
+            third,
+            senders: link.ours,
+            thirds: link.theirs,
+            receivers: if said.0 == third { said.1 } else { Default::default() },
+        });
+        Envelope { hearsay, ..envelope }
     }
 
     fn send(&mut self, context: &mut Context, to: u64, body: Body) {

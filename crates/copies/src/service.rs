@@ -165,6 +165,11 @@ impl Restraint {
         }
     }
 
+    /// Another copy has lately seemed far better.
+    pub fn is_weighing(&self) -> bool {
+        self.slower_ticks > 0
+    }
+
     /// What this copy tells the others.
     pub fn temper(&self, measured: Service) -> Service {
         self.record.map_or(measured, |(then, _)| measured.combine(then, u64::max))

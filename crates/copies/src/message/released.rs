@@ -46,6 +46,7 @@ fn report(trouble: Trouble) -> Body {
         past: None,
         arrival: None,
         vouches: false,
+        is_calm: false,
     }))
 }
 
@@ -105,6 +106,8 @@ fn envelopes() -> Vec<Envelope> {
         lineage,
         body,
         format: SHARED_FORMAT,
+        may_wait: false,
+        hearsay: None,
     };
     bodies.into_iter().map(seal).collect()
 }

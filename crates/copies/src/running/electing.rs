@@ -16,7 +16,7 @@ use crate::{
     internals::Internals,
     link::Link,
     measures::Patience,
-    message::{Body, Pulse, Vitals},
+    message::{Pulse, Vitals},
     rejoin::recency,
 };
 
@@ -243,11 +243,7 @@ impl Running {
         self.watch.unheard_since_beat = context.beat.min(self.watch.unheard_since_beat + silent_beats);
         self.hear_from_leader(context, from, pulse.term);
         let before = std::mem::replace(&mut self.watch.pulse, pulse);
-        if self.links[&from].reported_at_tick < context.tick {
-            self.report_to(context, from);
-        } else if pulse.unheard_beats > 0 {
-            self.send(context, from, Body::Echo);
-        }
+        self.answer_pulse(context, from, pulse);
         if pulse.unheard_beats <= before.unheard_beats || !before.is_promised {
             (self.watch.unheard_since_beat, self.watch.deaf_until_beat) = (context.beat, 0);
             self.watch.silences.learn(before.unheard_beats);

@@ -70,7 +70,8 @@ impl Running {
 
     /// For a copy that has the log through `taken`, at the least. Returns the window, in messages.
     pub(super) fn set_window(&mut self, context: &Context, copy: u64, taken: u64) -> usize {
-        let mut window = self.laggards.get(&copy).map_or(WINDOW_MESSAGES, |laggard| laggard.window);
+        let whole = WINDOW_MESSAGES + self.rounds_put_off(copy);
+        let mut window = self.laggards.get(&copy).map_or(whole, |laggard| laggard.window);
         if let Some((flow, progress)) = self.flows.get_mut(&copy).zip(self.node.raft.prs().get(copy)) {
             let on_the_way = progress.matched.max(taken) + 1..progress.next_idx;
             flow.long.retain(|(index, _)| {

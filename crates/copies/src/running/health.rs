@@ -118,9 +118,10 @@ impl Running {
         let forborne_beats = if self.leads() { self.forborne_beats(context) } else { 0 };
         let least_hung_beats = self.least_hung_beats(context).max(forborne_beats);
         let job = context.maintaining_since_us.map(|since_us| (since_us, self.store().progress()));
+        let owes_sync = self.wants_sync();
         let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
         let is_behind = !leads || raft.raft_log.committed > raft.raft_log.persisted;
-        if is_behind && !self.unsynced.is_empty() {
+        if is_behind && owes_sync {
             // The sync may have only just begun.
             health.stalled_beats += if health.stalled_beats == 0 { 1 } else { beats };
         }

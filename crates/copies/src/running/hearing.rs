@@ -8,7 +8,7 @@ use crate::{
     Output,
     core::Context,
     internals::Internals,
-    link::{Link, Verdict},
+    link::{Hearsay, Link, Verdict},
     members::Members,
     message::{
         Body, Content, Envelope, Lineage, Origin, Piece, RaftMessage, Report, Standing, VERSION, Vitals,
@@ -21,6 +21,10 @@ impl Running {
         let Some(envelope) = Envelope::decode(bytes) else { return Ok(()) };
         let (from, this) = (envelope.from, context.config.this);
         if envelope.version != VERSION || envelope.to != this || from == this || from == raft::INVALID_ID {
+            return Ok(());
+        }
+        if envelope.hearsay.is_some_and(|hearsay| self.is_exposed_by(hearsay)) {
+            self.has_gone_back = true;
             return Ok(());
         }
         let is_refused = envelope.format < self.store().format();
@@ -38,6 +42,13 @@ impl Running {
             return Ok(());
         }
         link.foreign = envelope.lineage.zip(self.lineage).is_some_and(|(theirs, ours)| theirs != ours);
+        if let Some(Hearsay { third, senders, thirds, .. }) = envelope.hearsay {
+            link.note_said(third, senders);
+            self.links.entry(third).and_modify(|link| link.note_said(from, thirds));
+        }
+        if matches!(envelope.body, Body::Raft(_) | Body::Pulse(_)) && !envelope.may_wait {
+            self.hurry();
+        }
         // A knock shows that what we last sent was dropped, and that may have been our report.
         if verdict == Verdict::NewSession || matches!(envelope.body, Body::Knock) {
             if verdict == Verdict::NewSession {
@@ -59,6 +70,7 @@ impl Running {
             Body::Knock | Body::Echo => Ok(()),
             Body::Piece(_) | Body::Asking(_) if context.awaits_room() => Ok(()),
             Body::Pulse(pulse) => {
+                self.may_wait = envelope.may_wait;
                 self.hear_pulse(context, from, pulse);
                 Ok(())
             }
@@ -87,6 +99,7 @@ impl Running {
                 if message.proof.is_some() && self.node.has_ready() {
                     self.flush(context)?;
                 }
+                self.may_wait = envelope.may_wait;
                 self.hear_raft(context, from, message);
                 Ok(())
             }
@@ -113,6 +126,11 @@ impl Running {
                 Ok(())
             }
         }
+    }
+
+    /// Whether this copy is said to have given the third a stamp that it has yet to give.
+    fn is_exposed_by(&self, hearsay: Hearsay) -> bool {
+        self.links.get(&hearsay.third).is_some_and(|link| hearsay.receivers.is_later_than(link.ours))
     }
 
     fn hear_raft(&mut self, context: &mut Context, from: u64, message: RaftMessage) {

@@ -35,6 +35,8 @@ const NEAR_TRIPS: u64 = 2;
 pub(super) struct Laggard {
     matched: u64,
     pub window: usize,
+    /// It has taken some entries since it came back. Until then a wider window would not help.
+    is_under_way: bool,
 }
 
 impl Running {
@@ -238,18 +240,21 @@ impl Running {
         let before = std::mem::take(&mut self.laggards);
         let copies: Vec<_> = raft.prs().iter().map(|(&copy, it)| (copy, it.matched, it.state)).collect();
         for (copy, matched, state) in copies {
-            if matched < self.committed_at_last_tick {
+            if matched < self.committed_at_last_tick && !self.is_excused(context, copy) {
                 let answers = self
                     .links
                     .get(&copy)
                     .is_some_and(|link| link.heard_within(LEASE_TICKS as u64, context.tick));
                 let last = before.get(&copy).filter(|_| answers && state == ProgressState::Replicate);
+                let is_under_way = last.is_some_and(|last| last.is_under_way || matched > last.matched);
                 let grown = |last: &Laggard| match is_stalled {
                     true => 2 * last.window,
-                    false => last.window + usize::from(matched < last.matched + 2 * added),
+                    false => {
+                        last.window + usize::from(last.is_under_way && matched < last.matched + 2 * added)
+                    }
                 };
                 let window = last.map_or(LAGGING_WINDOW_MESSAGES, grown).min(WINDOW_MESSAGES);
-                self.laggards.insert(copy, Laggard { matched, window });
+                self.laggards.insert(copy, Laggard { matched, window, is_under_way });
             }
             self.set_window(context, copy, 0);
         }
@@ -282,6 +287,7 @@ impl Running {
         self.sending.remove(&copy);
         self.flows.remove(&copy);
         self.sparing.forget(copy);
+        self.links.entry(copy).and_modify(|link| link.leeway = Default::default());
         self.node.forget_progress(copy);
     }
 
@@ -389,7 +395,8 @@ impl Running {
         let progress =
             self.node.raft.prs().get(copy).filter(|progress| progress.state == ProgressState::Replicate);
         let owed = if ticks == 0 { self.committed_at_last_tick } else { self.commits.ago(ticks) };
-        progress.is_some_and(|progress| progress.matched >= owed) && self.answers_and_is_sound(context, copy)
+        progress.is_some_and(|progress| progress.matched >= owed || self.is_excused(context, copy))
+            && self.answers_and_is_sound(context, copy)
     }
 
     pub(super) fn answers_and_is_sound(&self, context: &Context, copy: u64) -> bool {

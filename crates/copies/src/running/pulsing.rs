@@ -7,25 +7,33 @@ use super::Running;
 use crate::{
     core::{Context, NAP_BEATS},
     link::Link,
-    message::{Body, Pulse},
+    message::{Body, Envelope, Pulse},
 };
 
-/// Traffic is steady once this many more ticks have brought entries than have not.
+/// Traffic is steady once this many ticks in a row have brought entries.
 const STEADY_TICKS: u32 = 4;
+/// From then on a tick that brings none undoes this many that did, and it is steady until none is left.
+const LULL_WEIGHT: u32 = 2;
+/// Pulses outlast the promise by this long, to take it back.
+const RETRACTING_TICKS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Traffic {
     last_index: u64,
-    /// It stands still while the kernel is held up, or has no leader.
+    /// These stand still while the kernel is held up, or has no leader.
     busy_ticks: u32,
-    /// Pulses outlast the promise by a few ticks, to take it back.
+    is_steady: bool,
     pulsing_ticks: u32,
     pub is_napping: bool,
 }
 
 impl Running {
     pub fn has_steady_traffic(&self) -> bool {
-        self.traffic.busy_ticks >= STEADY_TICKS
+        self.traffic.is_steady
+    }
+
+    pub(super) fn is_nearly_steady(&self) -> bool {
+        self.traffic.busy_ticks + 1 >= STEADY_TICKS
     }
 
     pub(super) fn is_pulsing(&self) -> bool {
@@ -39,14 +47,16 @@ impl Running {
         if std::mem::replace(&mut traffic.last_index, last_index) != last_index {
             traffic.busy_ticks = (traffic.busy_ticks + 1).min(2 * STEADY_TICKS);
         } else if raft.leader_id != raft::INVALID_ID && raft.raft_log.committed == last_index {
-            traffic.busy_ticks = traffic.busy_ticks.saturating_sub(1);
+            traffic.busy_ticks =
+                if traffic.is_steady { traffic.busy_ticks.saturating_sub(LULL_WEIGHT) } else { 0 };
         }
-        let is_steady = traffic.busy_ticks >= STEADY_TICKS;
+        traffic.is_steady = traffic.busy_ticks >= if traffic.is_steady { 1 } else { STEADY_TICKS };
         traffic.pulsing_ticks =
-            if is_steady { STEADY_TICKS } else { traffic.pulsing_ticks.saturating_sub(1) };
+            if traffic.is_steady { 1 + RETRACTING_TICKS } else { traffic.pulsing_ticks.saturating_sub(1) };
     }
 
-    fn followers(&self) -> impl Iterator<Item = (&u64, &Link)> {
+    /// The other voters.
+    pub(super) fn followers(&self) -> impl Iterator<Item = (&u64, &Link)> {
         self.links.iter().filter(|(copy, _)| self.history.current.voters.contains(copy))
     }
 
@@ -81,14 +91,29 @@ impl Running {
         if !self.is_pulsing() {
             return;
         }
+        let is_answered = self.unheard_beats(context) < NAP_BEATS;
         let unheard_beats = self.unheard_beats(context).max(self.traffic.is_napping.into());
         let pulse =
             Pulse { term: self.node.raft.term, is_promised: self.has_steady_traffic(), unheard_beats };
-        let due = self
-            .followers()
-            .filter(|(_, link)| is_tick || unheard_beats > 0 || link.appended_at_beat + 1 < context.beat);
+        let carries_report = is_tick && !self.are_all_calm();
+        let due = self.followers().filter(|(_, link)| {
+            carries_report || unheard_beats > 0 || link.appended_at_beat + 1 < context.beat
+        });
         for copy in due.map(|(&copy, _)| copy).collect::<Vec<_>>() {
-            self.send(context, copy, Body::Pulse(pulse));
+            let may_wait = self.grant_leeway(context, copy, is_answered, &[]);
+            let envelope = Envelope { may_wait, ..self.envelope(context, copy, Body::Pulse(pulse)) };
+            context.post(&envelope);
+        }
+    }
+
+    pub(super) fn answer_pulse(&mut self, context: &mut Context, from: u64, pulse: Pulse) {
+        if self.may_wait && self.are_all_calm() {
+            return;
+        }
+        if self.links[&from].reported_at_tick < context.tick {
+            self.report_to(context, from);
+        } else if pulse.unheard_beats > 0 && !self.may_wait {
+            self.send(context, from, Body::Echo);
         }
     }
 }

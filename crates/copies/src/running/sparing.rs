@@ -43,6 +43,15 @@ impl Sparing {
         self.growth.1 >= LEAST_ROUNDS_PER_BEAT
     }
 
+    /// For how long entries have waited for the commit index to move.
+    pub fn awaited_us(&self, now_us: u64) -> u64 {
+        self.awaited.map_or(0, |(_, since_us)| now_us.saturating_sub(since_us))
+    }
+
+    pub fn overdue_at_us(&self) -> Option<u64> {
+        self.awaited.map(|(_, since_us)| since_us + OVERDUE_FACTOR * self.usual_wait_us + 1)
+    }
+
     /// The copy has restarted, and will be asked afresh what it has.
     pub fn forget(&mut self, copy: u64) {
         self.saved.take_if(|saved| saved.message.to == copy);
@@ -50,8 +59,8 @@ impl Sparing {
 }
 
 impl Running {
-    /// Whether entries for this copy may wait.
-    fn is_spared(&self, context: &Context, copy: u64) -> bool {
+    /// Of three copies, the one that a commit can do without for now.
+    pub(super) fn later_follower(&self, context: &Context) -> Option<u64> {
         let (raft, sparing) = (&self.node.raft, &self.sparing);
         let (quickest, log) = (sparing.quickest.0, &raft.raft_log);
         let is_ready = |copy| {
@@ -59,18 +68,20 @@ impl Running {
                 && raft.prs().get(copy).is_some_and(|it| it.state == ProgressState::Replicate)
                 && !self.laggards.contains_key(&copy)
         };
-        let is_overdue = sparing.awaited.is_some_and(|(_, since_us)| {
-            context.now_us.saturating_sub(since_us) > OVERDUE_FACTOR * sparing.usual_wait_us
-        });
-        copy != quickest
-            && self.is_pulsing()
-            && sparing.has_many_rounds()
-            && !is_overdue
+        let (&later, _) = self.followers().find(|(copy, _)| **copy != quickest)?;
+        let is_needless = self.leads()
+            && sparing.overdue_at_us().is_none_or(|at_us| context.now_us < at_us)
             && log.persisted >= log.committed
             && raft.lead_transferee.is_none()
-            && self.history.current.voters.len() <= 3
-            && is_ready(copy)
-            && is_ready(quickest)
+            && self.has_three_voters()
+            && is_ready(later)
+            && is_ready(quickest);
+        is_needless.then_some(later)
+    }
+
+    /// Whether entries for this copy may wait.
+    fn is_spared(&self, context: &Context, copy: u64) -> bool {
+        self.is_pulsing() && self.sparing.has_many_rounds() && self.later_follower(context) == Some(copy)
     }
 
     /// Gives the message back if it must go now, in which case all that was saved for that copy has gone ahead of it.

@@ -1,4 +1,5 @@
 mod backing_up;
+mod calm;
 mod dating;
 mod formats;
 mod four;

@@ -81,6 +81,9 @@ pub struct World {
     /// By term.
     leaders: BTreeMap<u64, u64>,
     pub messages_sent: u64,
+    /// What one copy sends another in one step counts as one.
+    pub packets_sent: u64,
+    pub syncs: u64,
 }
 
 pub struct Machine {
@@ -227,6 +230,8 @@ impl World {
             clear_at_us: BTreeMap::new(),
             leaders: BTreeMap::new(),
             messages_sent: 0,
+            packets_sent: 0,
+            syncs: 0,
         }
     }
 
@@ -523,6 +528,7 @@ impl World {
         for (lane, slot) in [Lane::Sync, Lane::Maintain, Lane::Read].into_iter().zip(&mut machine.jobs) {
             let hangs = machine.disk_hangs || (machine.checkpoints_hang && lane == Lane::Maintain);
             if let Some((_, job)) = slot.take_if(|(due, _)| *due <= self.now_us && !hangs) {
+                self.syncs += u64::from(lane == Lane::Sync);
                 core.finish(job.run());
             }
             if slot.is_none() {
@@ -532,10 +538,11 @@ impl World {
                     u64::from(slot.as_ref().is_some_and(|(_, job)| job.throttle().is_some()));
             }
         }
-        let mut burst = 0;
+        let (mut burst, mut addressed) = (0, BTreeSet::new());
         while let Some(output) = core.next_output() {
             match (output, &mut machine.kernel) {
                 (Output::Send { to, bytes }, kernel) => {
+                    self.packets_sent += u64::from(addressed.insert(to));
                     burst += bytes.len();
                     self.largest_burst = self.largest_burst.max(burst);
                     let delay_us =
