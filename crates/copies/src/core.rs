@@ -85,6 +85,8 @@ pub(crate) struct Context {
     /// This copy, or one that it has joined, has been up ever since a kernel [mustered](Core::note_mustered).
     pub has_stayed_up: bool,
     pub unfit_until_tick: u64,
+    /// The last term that this process led before it found that it had gone back in time.
+    pub lost_term: Option<u64>,
     /// What this copy had promised when its store failed, until it promises more.
     pub pledge: Option<Pledge>,
     /// What its store held then.
@@ -233,6 +235,7 @@ impl Core {
             has_certificate_expired: false,
             is_incarnation_settled: false,
             unfit_until_tick: 0,
+            lost_term: None,
             pledge: None,
             held: None,
             awaited_bytes: None,
@@ -415,7 +418,7 @@ impl Core {
         const WHY: &str =
             "this copy has gone back in time, as from a snapshot of its machine, and must rejoin";
         let Some(mut running) = self.running.take_if(|running| running.has_gone_back()) else { return };
-        self.spare_ticks = 0;
+        (self.spare_ticks, self.context.lost_term) = (0, running.last_term_led().or(self.context.lost_term));
         self.context.note(WHY.into());
         running.stop(&mut self.context, WHY.into());
         running.store().close(std::io::Error::other(WHY).into());

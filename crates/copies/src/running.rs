@@ -304,6 +304,10 @@ impl Running {
         self.has_gone_back
     }
 
+    pub fn last_term_led(&self) -> Option<u64> {
+        Some(self.last_term_led).filter(|&term| term > 0)
+    }
+
     pub fn leads(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }

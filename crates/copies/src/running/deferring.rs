@@ -71,7 +71,7 @@ impl Running {
     }
 
     /// A copy that is behind the fork would elect it, though only a branch that a follower holds can have been confirmed.
-    fn has_forked_its_term(&self) -> bool {
+    pub(super) fn has_forked_its_term(&self) -> bool {
         let term = self.store().last().term;
         self.has_three_voters() && self.rejoin.forked_term == Some(term) && !self.saved.followed.has(term)
     }

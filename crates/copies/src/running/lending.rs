@@ -37,7 +37,9 @@ impl Running {
             return Ok(());
         }
         let (last, committed) = (self.position(log.persisted), log.committed);
-        if recency(last) <= recency(theirs) {
+        // The borrower would pass for a witness of a branch that no follower has confirmed.
+        let may_be_own_branch = self.has_forked_its_term() || context.lost_term == Some(last.term);
+        if recency(last) <= recency(theirs) || may_be_own_branch {
             return Ok(());
         }
         let (shared_index, _) = log.find_conflict_by_term(theirs.index.min(last.index), theirs.term);

@@ -204,3 +204,35 @@ fn a_copy_that_has_heard_what_was_committed_elects_no_resumed_one_that_lacks_it(
         world.heal();
     });
 }
+
+#[test]
+fn a_resumed_leader_does_not_lend_its_own_branch_to_a_copy_that_was_down() {
+    each_seed(40, |seed| {
+        let make = || {
+            let mut world = World::with_seed(seed);
+            world.power_off(world.followers()[0]);
+            world.reading = false;
+            world.run_ms(100);
+            world
+        };
+        let mut world = make();
+        let (leader, [down, holder]) = (world.leader(), world.followers());
+        (world.reading, world.is_busy) = (true, true);
+        world.confirm_more();
+        world.reading = false;
+        world.run_ms(20);
+        world.reading = true;
+        world.resume(leader, make());
+        world.isolate(leader);
+        world.run_ms(4 + seed % 10 * 4);
+        world.cuts.clear();
+        world.run_ms(300);
+        if seed % 2 == 0 {
+            world.cuts = vec![(holder, leader)];
+            world.start(down);
+            world.run_ms(1000);
+        }
+        world.is_busy = false;
+        world.heal();
+    });
+}
