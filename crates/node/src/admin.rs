@@ -4,7 +4,7 @@
 
 mod access;
 mod delegate;
-mod lists;
+pub(crate) mod lists;
 mod notes;
 mod passes;
 mod ports;

@@ -36,10 +36,13 @@ use vatkeep_kernel::{
     admin::{Answer, Command, Paging, UrlId},
 };
 
-use self::coverage::{Coverage, list_id, whole_list_id};
+pub(crate) use self::coverage::list_id;
+use self::coverage::{Coverage, whole_list_id};
 pub(crate) use self::recall::{Deeds, Memory};
 use crate::{
-    Dir, files,
+    Dir,
+    admin::lists::Era,
+    files,
     mailbox::KernelInput,
     shared::{Condition, Shared, lock},
 };
@@ -137,14 +140,12 @@ pub(crate) struct Revocations {
     asked: AtomicU64,
     saved: AtomicU64,
     /// How much of each other copy's file has been merged.
-    offsets: Mutex<HashMap<u64, usize>>,
+    offsets: Mutex<HashMap<u64, (Era, usize)>>,
     /// See [`UrlNews::wants_deeds`].
     is_offer_due: AtomicBool,
     census: Mutex<Option<AbortHandle>>,
     /// The running kernel's earlier boots.
     history: Mutex<Vec<u64>>,
-    /// A process of another copy has begun, perhaps on another disk.
-    is_meeting_due: AtomicBool,
     seal: Mutex<Option<sealing::Seal>>,
 }
 
@@ -370,17 +371,18 @@ impl Shared {
 
     /// Gives that copy's number, once all of its file has been merged.
     pub async fn fetch_revocations(self: Arc<Self>, copy: u64) -> Option<u64> {
-        // After any failure it begins again, since that copy may have another disk.
-        let mut offset = lock(&self.office.revocations.offsets).remove(&copy).unwrap_or(0);
+        let era = self.office.stamps.era(copy);
+        // After any failure it begins again, since that copy may have another disk and no way to send a notice.
+        let merged = lock(&self.office.revocations.offsets).remove(&copy);
+        let mut offset = merged.filter(|(its, _)| *its == era).map_or(0, |(_, offset)| offset);
         loop {
             let answer = self.clone().ask_copy(copy, AdminRequest::Revocations(offset), ASK_PATIENCE).await;
             let AdminAnswer::Line(text) = answer? else { return None };
             let is_last = text.len() <= PART_BYTES;
             offset += text.len();
-            self.office.revocations.is_meeting_due.fetch_or(text.contains(r#"{"kept_by":"#), SeqCst);
             self.with_dir(move |dir| merge(dir, &text)).await.ok()?;
             if is_last {
-                lock(&self.office.revocations.offsets).insert(copy, offset);
+                lock(&self.office.revocations.offsets).insert(copy, (era, offset));
                 return Some(copy);
             }
         }

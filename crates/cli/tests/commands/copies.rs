@@ -478,7 +478,7 @@ async fn a_pinned_url_stays_revoked_when_an_earlier_backup_is_restored_at_any_co
         at.ok(format_args!("backup {file:?}")).await;
         at.ok(format_args!("url revoke {url} --yes")).await;
         let is_saved = async || lists_a_revocation(&at);
-        crate::harness::eventually_within(20, is_saved).await;
+        crate::harness::eventually("the revocation was listed", is_saved).await;
         network.slots().into_iter().for_each(|slot| network.wipe(slot).unwrap());
         at.ok(format_args!("restore {file:?} --yes {flag}")).await;
         network.start_all().await.unwrap();
@@ -526,7 +526,7 @@ async fn a_url_stays_revoked_after_a_restore_though_it_had_a_lease_or_its_revoca
             network.start_all().await.unwrap();
         }
         let is_saved = async || lists_a_revocation(&at);
-        crate::harness::eventually_within(20, is_saved).await;
+        crate::harness::eventually("the revocation was listed", is_saved).await;
         let later = reader().await;
         at.ok(format_args!("backup {:?}", file("newer"))).await;
         for (backup, live) in [("newer", &later), ("older", &kept)] {

@@ -444,7 +444,7 @@ async fn restore_from_before_a_lapse(is_withdrawn: bool) {
         _running = shop.run(&bank).await;
     }
     let line = if is_withdrawn { "ended" } else { "listed" };
-    crate::harness::eventually_within(20, async || fs::read_to_string(&list).unwrap().contains(line)).await;
+    crate::revocations::until_listed(&bank, line).await;
     bank.ok("stop").await;
     bank.ok("restore saved --yes").await;
     let _running = shop.run(&bank).await;

@@ -1,6 +1,6 @@
 //! A teller, desk, reader or mandate that was pinned after the backup works again, unless it was taken back in any way.
 
-use std::{fs, net::SocketAddr};
+use std::{fs, io::Write, net::SocketAddr};
 
 use serde_json::json;
 use vatkeep_local::{Network, Options, Slot};
@@ -330,7 +330,6 @@ async fn ledger_with_copies() -> (Network, Slot, At) {
 }
 
 #[tokio::test]
-#[ignore = "E36: fails when the leader does not notice the replacement"]
 async fn a_machine_that_was_replaced_before_the_pin_takes_nothing_with_it() {
     let (network, first, at) = ledger_with_copies().await;
     let copy = |nth| Slot { kernel: 0, copy: (first.copy + nth) % 3 };
@@ -351,6 +350,23 @@ async fn a_machine_that_was_replaced_before_the_pin_takes_nothing_with_it() {
     at.until("status", "incarnation").await;
     at.ok("url keep --yes").await;
     at.until(format_args!("call {url} summary"), "accounts").await;
+}
+
+/// As with the quickest replacement, the copy stays sound, and its new file is no shorter than what was read of the old one.
+#[tokio::test]
+async fn a_copys_new_list_is_met_and_read_from_its_start() {
+    let (network, first, at) = ledger_with_copies().await;
+    let follower = At(network.dir(Slot { kernel: 0, copy: (first.copy + 1) % 3 }));
+    let (list, new) = (follower.0.join("urls.revoked"), follower.0.join("new"));
+    let (early, late) = (r#"{"heard":1}"#, r#"{"heard":2}"#);
+    until_listed(&follower, "kept_by").await;
+    write!(fs::File::options().append(true).open(&list).unwrap(), "\n{early}").unwrap();
+    until_listed(&at, early).await;
+
+    fs::write(&new, format!("\n{late}{}", "\n".repeat(1 << 16))).unwrap();
+    fs::rename(&new, &list).unwrap();
+    until_listed(&at, late).await;
+    until_met(&At(network.dir(network.ready(0).await.unwrap())), &[follower]).await;
 }
 
 #[tokio::test]

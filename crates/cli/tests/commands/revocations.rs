@@ -6,7 +6,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use vatkeep_local::{Network, Options, Slot};
 
-use crate::harness::{At, Workshop, World, eventually_within};
+use crate::harness::{At, Workshop, World, eventually};
 use crate::remote::{Person, configure, open_port};
 
 pub async fn create(shop: &mut Workshop) -> (Network, At, [SocketAddr; 1]) {
@@ -49,7 +49,8 @@ pub fn id(url: &str) -> String {
 
 pub async fn until_listed(at: &At, text: &str) {
     let list = at.0.join("urls.revoked");
-    eventually_within(20, async || fs::read_to_string(&list).is_ok_and(|it| it.contains(text))).await;
+    let is_listed = async || fs::read_to_string(&list).is_ok_and(|it| it.contains(text));
+    eventually(&format!("{} had {text}", list.display()), is_listed).await;
 }
 
 /// The file stays the same one.
@@ -67,7 +68,8 @@ pub async fn until_met(leader: &At, copies: &[At]) {
             line.contains("beside") && line.contains(&format!(r#""{file}."#)) && !line.contains("null")
         };
         let list = leader.0.join("urls.revoked");
-        eventually_within(30, async || fs::read_to_string(&list).unwrap().lines().any(is_met)).await;
+        let has_met = async || fs::read_to_string(&list).unwrap().lines().any(is_met);
+        eventually(&format!("the leader met {}", copy.0.display()), has_met).await;
     }
 }
 
@@ -262,7 +264,7 @@ async fn restore_at_a_copy_that_was_away(serves_in_a_pair: bool) {
     until_listed(&first, "revoked").await;
     lose_and_restore(&network, &at, &format!("{backup} --new-incarnation")).await;
     network.start(away).unwrap();
-    eventually_within(30, async || at.run("copies status").await.out.contains("COPY")).await;
+    eventually("it answered", async || at.run("copies status").await.out.contains("COPY")).await;
     let pin = format!("url pin {root}");
     if serves_in_a_pair {
         let new = Slot { kernel: 0, copy: (away.copy + 1) % 3 };
@@ -297,7 +299,8 @@ async fn a_revocation_that_could_not_be_listed_is_listed_later_even_after_a_cras
         let (list, aside) = (at.0.join("urls.revoked"), at.0.join("aside"));
         fs::rename(&list, &aside).and_then(|()| fs::create_dir(&list)).unwrap();
         at.ok(format_args!("url revoke {revoked} --yes")).await;
-        eventually_within(20, async || at.run("check").await.out.contains("cannot write urls.revoked")).await;
+        eventually("it warned", async || at.run("check").await.out.contains("cannot write urls.revoked"))
+            .await;
         if crashes {
             network.kill(network.slots()[0]);
         }
@@ -449,7 +452,7 @@ async fn a_restore_suspends_urls_if_a_revocation_was_lost_before_it_could_be_lis
     fs::remove_dir(&list).and_then(|()| fs::rename(&aside, &list)).unwrap();
     restore(&network, &at, "saved").await;
     assert_suspended(&at, &revoked).await;
-    eventually_within(20, async || !at.0.join("urls.unlisted").exists()).await;
+    eventually("it listed the hole", async || !at.0.join("urls.unlisted").exists()).await;
     restore(&network, &at, "saved").await;
     assert_suspended(&at, &revoked).await;
 }

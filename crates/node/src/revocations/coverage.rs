@@ -23,7 +23,7 @@ use super::{FILE, Line, UNLISTED, for_each};
 use crate::{Dir, files};
 
 /// Differs for each copy of the file, which it makes if there is none.
-pub(super) fn list_id(dir: &Dir) -> Result<String> {
+pub(crate) fn list_id(dir: &Dir) -> Result<String> {
     let file = File::options().append(true).create(true).open(dir.path().join(FILE))?;
     let metadata = file.metadata()?;
     let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());

@@ -2,17 +2,23 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::SeqCst},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use vatkeep_api::admin::{AdminAnswer, AdminRequest};
 use vatkeep_kernel::admin::{Command, Paging};
 
 use super::{ASK_PATIENCE, Coverage, Line, RETRY_EVERY};
-use crate::shared::{Shared, lock};
+use crate::{
+    admin::lists::Era,
+    shared::{Shared, lock},
+};
 
 /// A restore that comes before these lines suspends URLs, so the first tries are close together.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -77,11 +83,11 @@ impl Shared {
         }
     }
 
-    /// The log's members, which may lag behind the configuration's, each with whether it is sound.
-    fn members_of_log(&self) -> BTreeMap<u64, bool> {
+    /// The log's members, which may lag behind the configuration's, each with whether it is sound, and its list's era.
+    fn members_of_log(&self) -> BTreeMap<u64, (bool, Era)> {
         let copies = lock(&self.figures).copies.upgrade();
         let all = copies.into_iter().flat_map(|copies| copies.status().copies);
-        all.map(|copy| (copy.number, copy.sound)).collect()
+        all.map(|copy| (copy.number, (copy.sound, self.office.stamps.era(copy.number)))).collect()
     }
 
     /// Keeps this boot's [`Line::Beside`] true as machines come and go. `listed` is what the first said.
@@ -90,10 +96,11 @@ impl Shared {
         let (mut turn, mut pause, mut met, mut members) = (0, FIRST_PAUSE, BTreeMap::new(), BTreeMap::new());
         let mut answered = Vec::new();
         loop {
-            sleep(pause).await;
+            _ = timeout(pause, self.office.stamps.era_ended.notified()).await;
             // A copy of 0.7 never answers, and each try takes a connection.
-            let is_unanswered =
-                members.iter().any(|(copy, is_sound)| *is_sound && *copy != this && !answered.contains(copy));
+            let is_unanswered = members
+                .iter()
+                .any(|(copy, (is_sound, _))| *is_sound && *copy != this && !answered.contains(copy));
             let is_all_met = listed.values().all(Option::is_some);
             let most = if is_unanswered {
                 ASK_PATIENCE
@@ -107,14 +114,14 @@ impl Shared {
                 continue;
             }
             let now = self.members_of_log();
-            if self.office.revocations.is_meeting_due.swap(false, SeqCst) || now != members {
+            if now != members {
                 (members, pause) = (now, FIRST_PAUSE);
                 answered.clear();
             }
             let mut lists = self.unmet_copies(listed.get(&this).cloned().flatten());
             members.keys().for_each(|copy| _ = lists.entry(*copy).or_default());
-            let is_due =
-                |copy: &&u64| **copy != this && members.get(copy) == Some(&true) && !answered.contains(*copy);
+            let is_sound = |copy: &u64| members.get(copy).is_some_and(|(is_sound, _)| *is_sound);
+            let is_due = |copy: &&u64| **copy != this && is_sound(copy) && !answered.contains(*copy);
             let asks = JoinSet::from_iter(lists.keys().filter(is_due).map(|&copy| {
                 let answer = self.clone().list_of(copy);
                 async move { Some((copy, answer.await?)) }
