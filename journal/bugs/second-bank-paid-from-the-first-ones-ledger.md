@@ -5,4 +5,4 @@
 - **Fix:** It asks the bank for its ledger's address before it seats it, and `admit` asks too. All of a bank's calls wait for one stored answer, so a probe cannot overtake the transfer that it asks about. A list of aliases waits for an absent bank only in the second after that was first asked.
 - **Test:** `a_kernels_second_bank_cannot_pay_from_the_first_ones_ledger_and_can_be_given_its_own_name`, in `hub_rules.rs`.
 - **Cost:** One round trip and one row for each admission. `admit` waits up to a second for a bank that is away, if its ledger is connected.
-- **What is left:** A bank of an earlier release cannot say, so it is seated by its kernel, and is not asked again. Once it is upgraded, `admit` takes its right name.
+- **What is left:** A bank of an earlier release cannot say, so it is seated by its kernel, [until it can](upgrade-kept-a-wrong-seat.md).

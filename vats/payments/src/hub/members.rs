@@ -2,7 +2,7 @@
 //!
 //! An *admission* only says who may have a name. It takes effect, and the bank is *seated*, once the escrow has said that the
 //! ledger of that name is on the bank's own kernel, and the bank that it is its own. An escrow never gives a name to another
-//! ledger, so that is asked once.
+//! ledger, so that is asked once. An earlier escrow or bank cannot say. The seat is then *on trust*, and both are asked until they can.
 //! Nothing is paid, asked or told under a name, nor passed to its bank, but by a seat.
 
 use vatkeep_sdk::{granted, member, prelude::*};
@@ -25,6 +25,8 @@ const NAMES_AT_ONCE: usize = 100;
 const HOMES_AT_ONCE: usize = 1000;
 /// How long a bank has to name its ledger, where a call can go on without that.
 const A_MOMENT: Duration = Duration::from_secs(1);
+/// How long a seat on trust may outlast its bank's upgrade.
+const TRUST_LASTS: Duration = Duration::from_secs(2);
 
 const WRONG_LEDGER: Alarm = Alarm::new(
     "wrong_ledger",
@@ -47,6 +49,9 @@ pub(super) struct Seats {
     pub enlisted: Map<String, ()>,
     /// The hub has yet to look through its admissions from this name on.
     unchecked: Option<String>,
+    /// When to look through them all again, since a seat is on trust.
+    #[serde(default, rename = "trusts_until")]
+    trusts_until: Option<Moment>,
     /// An escrow of version 0.7 gives no address, so every admission stands until it is upgraded.
     pub is_escrow_old: bool,
     /// Each bank's answer to which ledger it has, and when it was asked. Its calls wait for the same one, and so keep their order.
@@ -120,10 +125,20 @@ impl Seats {
         if is_beside(ledger, bank) { is_own(ledger, self.ledgers.get(bank)?.0) } else { Some(false) }
     }
 
-    /// Asks a bank that has no seat, unless it has answered or still may. Returns what there is to wait for.
+    fn is_on_trust(&self, bank: &str) -> bool {
+        self.names.contains(bank)
+            && !matches!(self.ledgers.get(bank).and_then(|it| it.0.settled()), Some(Ok(_)))
+    }
+
+    /// Whether the hub should look again soon, though nothing happens.
+    pub fn may_trust(&self) -> bool {
+        self.trusts_until.is_some() || self.unchecked.is_some()
+    }
+
+    /// Asks a bank, unless it has answered or still may. Returns what there is to wait for.
     fn ask(&mut self, bank: &str, home: &Home) -> Option<(Promise<String>, Moment)> {
         let Home::At(ledger) = home else { return None };
-        if self.names.contains(bank) || self.owns(bank, ledger).is_some() {
+        if self.owns(bank, ledger).is_some() && !(self.is_on_trust(bank) && is_beside(ledger, bank)) {
             return None;
         }
         let open = self.ledgers.get(bank).filter(|it| it.0.settled().is_none());
@@ -342,6 +357,11 @@ async fn check_pair(hub: Ref<Hub>, name: &String, bank: &str) -> Result<()> {
 
 /// Checks a slice of the admissions, so that a wrong one is found though no call needs it. Returns whether to go on at once.
 pub(super) async fn check_some(hub: Ref<Hub>, round: u64) -> bool {
+    let is_due =
+        |seats: &Seats| seats.unchecked.is_none() && seats.trusts_until.is_some_and(|it| it <= Moment::now());
+    if hub.read(|hub| is_due(&hub.seats)) {
+        hub.update(|hub| (hub.seats.unchecked, hub.seats.trusts_until) = (Some(String::new()), None));
+    }
     let slice = |hub: &Hub| {
         let names = hub.banks.iter_from(hub.seats.unchecked.as_ref()?).map(|it| it.0);
         Some(Vec::from_iter(names.take(NAMES_AT_ONCE + 1)))
@@ -350,7 +370,12 @@ pub(super) async fn check_some(hub: Ref<Hub>, round: u64) -> bool {
     let next = names.split_off(names.len().min(NAMES_AT_ONCE)).pop();
     let is_checked = check(hub, &names).await.is_ok_and(|homes| !homes.contains(&Home::Unsaid));
     if is_checked && companion::is_latest(hub, round) {
-        hub.update(|hub| hub.seats.unchecked.clone_from(&next));
+        hub.update(|Hub { seats, .. }| {
+            seats.unchecked.clone_from(&next);
+            if names.iter().filter_map(|name| seats.banks.get(name)).any(|bank| seats.is_on_trust(&bank)) {
+                seats.trusts_until = Some(Moment::now() + TRUST_LASTS);
+            }
+        });
     }
     is_checked && next.is_some()
 }

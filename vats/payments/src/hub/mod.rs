@@ -350,6 +350,9 @@ impl Hub {
         }
         let is_behind = members::check_some(this, round).await
             || is_refiling && this.read(|hub| !hub.windows.read(Windows::is_refiled));
+        if reading == Reading::Quiet && this.read(|hub| hub.seats.may_trust()) {
+            reading = Reading::Unsure;
+        }
         companion::rest(this, round, if is_behind { Reading::Behind } else { reading }).await;
         if companion::is_latest(this, round) {
             this.wake_at_group_end();

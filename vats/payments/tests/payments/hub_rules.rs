@@ -299,6 +299,39 @@ fn a_kernels_second_bank_cannot_pay_from_the_first_ones_ledger_and_can_be_given_
 }
 
 #[test]
+fn a_second_bank_that_0_7_admitted_is_stopped_in_whatever_order_the_vats_are_upgraded() {
+    use crate::left_by_0_7::{BANK, ESCROW, HUB_MODULE};
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let world = crate::left_by_0_6::sandboxed();
+        let (open, [centre]) = (Open::new(&world), world.kernels());
+        let escrow = world.deploy::<Escrow>(centre, "escrow", ESCROW, ());
+        escrow.enrol(open.directory.address_of("directory"), None).wait().unwrap();
+        let hub = world.deploy::<Hub>(centre, "hub", HUB_MODULE, (escrow.reference(),));
+        let kernel = open.members[0].0;
+        let ledger = open_ledger(&world, open.directory, kernel, "SEK");
+        let second = world.deploy::<Bank>(kernel, "second", BANK, (ledger.reference(),));
+        connect(escrow, "first", open.members[0].1);
+        connect(escrow, "payee", open.members[1].1);
+        hub.admit("first", kernel.address_of("second")).wait().unwrap();
+        hub.admit("payee", open.members[1].0.address_of("bank")).wait().unwrap();
+        [second, open.members[1].2].iter().for_each(|it| it.join(centre.address_of("hub")).wait().unwrap());
+
+        for step in order {
+            match step {
+                0 => world.upgrade(centre, "escrow", vatkeep_vats::ESCROW, ()).unwrap(),
+                1 => world.upgrade(centre, "hub", hub::run, ()).unwrap(),
+                _ => world.upgrade(kernel, "second", vatkeep_vats::BANK, ()).unwrap(),
+            };
+            world.advance(Duration::from_secs(5));
+        }
+        assert_eq!(alarms(&world, centre), [("wrong_ledger".into(), 1)], "{order:?}");
+        assert_eq!(fate(second.pay(order_to("x", "payee", 2, 5)).wait()), "later: unavailable");
+        assert_eq!(fate(open.members[1].2.pay(order_to("y", "payee", 2, 5)).wait()), "committed");
+        assert_eq!(open.gain(0, 1), 0);
+    }
+}
+
+#[test]
 fn a_restored_hub_knows_which_members_only_asked() {
     let world = World::new();
     let open = Open::new(&world);
@@ -315,8 +348,7 @@ fn a_restored_hub_knows_which_members_only_asked() {
 }
 
 #[test]
-#[should_panic(expected = "it blames an account")]
-fn known_issue_the_escrow_gives_a_voided_id_the_code_no_account() {
+fn the_escrows_status_of_a_voided_id_blames_no_account() {
     let world = World::new();
     let scheme = Scheme::new(&world);
     let queue = Some(Queueing { deadline: world.now() + A_WHILE, priority: 0 });
@@ -324,6 +356,9 @@ fn known_issue_the_escrow_gives_a_voided_id_the_code_no_account() {
     assert_eq!(fate(scheme.banks[0].cancel(1, "x").wait()), "refunded cancelled");
     let payer = Side { ledger: "north".into(), account: 1 };
     let status = scheme.centre.escrow.call::<settlement::Status>("status_of", ("x", payer));
-    let code = status.wait().unwrap().code;
-    assert_ne!(code, Some(settlement::Cause::NoAccount), "it blames an account");
+    let settlement::Status { code, reason, .. } = status.wait().unwrap();
+    assert_eq!(
+        (code, reason),
+        (Some(settlement::Cause::Declined), Some("its payer has voided the ID".into()))
+    );
 }

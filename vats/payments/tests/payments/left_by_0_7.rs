@@ -4,10 +4,10 @@ use vatkeep_vats as built;
 
 use crate::{left_by_0_6::sandboxed, requests::request, *};
 
-const BANK: &[u8] = include_bytes!("../0.7.0/bank.wasm");
+pub const BANK: &[u8] = include_bytes!("../0.7.0/bank.wasm");
 const LEDGER: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/ledger.wasm");
-const ESCROW: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/escrow.wasm");
-const HUB_MODULE: &[u8] = include_bytes!("../0.7.0/hub.wasm");
+pub const ESCROW: &[u8] = include_bytes!("../../../../lab/comparison/0.7.0/escrow.wasm");
+pub const HUB_MODULE: &[u8] = include_bytes!("../0.7.0/hub.wasm");
 
 /// Its banks and its hub run version 0.7.
 pub fn old_scheme(world: &World) -> Scheme<'_> {
