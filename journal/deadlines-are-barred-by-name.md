@@ -16,6 +16,11 @@ Bars are pruned with the tries, once both clocks call them old. A floor then tak
 ## A ledger that is shut already
 
 It cannot tell which payments its floor was raised for. Deadlines are at most an hour away, so it could drop the floor 65 minutes after the jump by itself. But a restore loses when that was, and the payer's clock may have been wrong too.
-The bank knows what it has released. So it bars those, and then calls `reopen_deadlines`. A bank that still calls `pass_deadlines` brings the old floor back, since it relies on it.
 
-That leaves what the bank has no record of: an offer that it released before the upgrade and lost in a restore, and an order that it gave up and forgot. Such a payment could commit if it is still on its way, and within its deadline, when the ledger reopens.
+| Option | Why not |
+|---|---|
+| The bank bars what it has released, and the floor is lowered | Built first. It has no record of an offer that it lost in a restore, or of an order that it gave up and forgot. [One of those was paid](bugs/reopened-ledger-paid-a-refunded-order.md). |
+| Lower the floor 65 minutes after the upgrade | An hour with no payments, and it still trusts the clock |
+| **Keep the floor, and exempt each new payment from it** | Chosen. It rests on no clock and no memory. An exemption that is lost only has its payment declined. |
+
+A bank exempts a payment as it first stores it, and only while the floor is not behind the deadline. A bank that still calls `pass_deadlines` has the floor rise again, since it relies on it.

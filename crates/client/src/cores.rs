@@ -130,8 +130,6 @@ pub struct CoreTerms {
     /// The settlement account.
     pub account: u64,
     pub currency: Option<String>,
-    /// Up to then the bank's entries in ISO 20022 had references of an earlier form. A bank that still gives those has none.
-    pub upgraded: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -149,6 +147,11 @@ pub struct Core(pub Client, pub Ref);
 impl Core {
     pub async fn terms(&self) -> Result<CoreTerms, Error> {
         self.0.read(self.1, "terms", &()).await
+    }
+
+    /// Up to then the bank's entries in ISO 20022 have references of an earlier form. The first call fixes that time for good.
+    pub async fn upgraded(&self) -> Result<u64, Error> {
+        self.0.read(self.1, "upgraded", &()).await
     }
 
     pub async fn pay(&self, order: &Order) -> Result<Payment, Error> {

@@ -121,7 +121,10 @@ impl Worker {
         if let Some(time) = self.upgraded.get() {
             return Ok(*time);
         }
-        Ok(self.core.terms().await?.upgraded.map_or(u64::MAX, |time| *self.upgraded.get_or_init(|| time)))
+        match self.core.upgraded().await {
+            Err(error) if error.code == vatkeep_client::Code::NoSuchMethod => Ok(u64::MAX),
+            time => Ok(time.map(|time| *self.upgraded.get_or_init(|| time))?),
+        }
     }
 
     /// `rest` ends its details.

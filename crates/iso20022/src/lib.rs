@@ -57,13 +57,7 @@ impl Worker {
     pub fn new(core: Core, terms: &CoreTerms, settings: Settings) -> anyhow::Result<Self> {
         let money = terms.currency.as_deref().and_then(Money::of);
         let money = money.context("the bank's ledger has no currency of ISO 4217")?;
-        Ok(Self {
-            core,
-            account: terms.account,
-            money,
-            upgraded: terms.upgraded.map(OnceLock::from).unwrap_or_default(),
-            settings,
-        })
+        Ok(Self { core, account: terms.account, money, upgraded: OnceLock::new(), settings })
     }
 
     fn deadline(&self) -> u64 {

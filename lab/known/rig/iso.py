@@ -1,7 +1,6 @@
 """Banks with cores and ISO 20022 workers on `net.py`, and small messages for them."""
 
 import datetime
-import os
 import pathlib
 import re
 import subprocess
@@ -18,22 +17,6 @@ SECRET = "s" * 40
 BICS = {"north": "NORTDEFF", "south": "SOUTFRPP", "west": "WESTIE2D"}
 POOL = ThreadPoolExecutor(16)
 ACCOUNT = 100
-
-
-def earlier():
-    """The program of 3ff6ef27."""
-    return os.environ["VATKEEP_3FF"]
-
-
-def upgrade(kernel):
-    """Its program, and then its vats."""
-    kernel.kill()
-    for copy in kernel.copies:
-        copy.program = PROGRAM
-    kernel.start()
-    for vat in "directory", "ledger", "escrow", "hub", "bank":
-        if hasattr(kernel, vat):
-            kernel.cli("vat", "upgrade", vat, f"example:{vat}")
 
 
 def day(offset=0):

@@ -279,6 +279,8 @@ pub(crate) enum Note {
     RequestsLapsed(u64),
     /// Under a random number.
     LoadBySkeletons(u64, Vec<alias_loads::Row>),
+    /// See [`Core::upgraded`].
+    Upgraded(u64),
 }
 
 impl Companion for Bank {
@@ -305,6 +307,7 @@ impl Companion for Bank {
             Note::PassedOn(id, account) => self.passed_on.insert(&id, &account),
             Note::RequestsLapsed(date) => self.raise_request_floor(Time(date)),
             Note::Core(account) => self.take_core(account),
+            Note::Upgraded(time) => self.take_upgraded(Time(time)),
             Note::Void(key) | Note::Cancelled(key) => {
                 self.voided.insert(&key, &());
                 self.nudge(key.0);

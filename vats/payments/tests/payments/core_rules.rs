@@ -255,6 +255,52 @@ fn a_wrong_clock_holds_up_nothing_once_it_is_right() {
     }
 }
 
+/// An earlier bank has called off both by its ledger's floor, and kept no record of either.
+#[test]
+fn a_ledger_that_a_fast_clock_has_shut_pays_new_payments_and_none_that_was_on_its_way() {
+    for bank in [0, 1] {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let Scheme { kernels, ledgers, centre, .. } = cores.scheme;
+        world.skew_clock(kernels[bank], 86_400_000);
+        let passed = ledgers[bank].pass_deadlines(ACCOUNT).wait().unwrap();
+        world.skew_clock(kernels[bank], 0);
+        assert_eq!(cores.pay(&cores.order("first", "Bo", 7)), "committed", "{bank}");
+        assert_eq!(cores.pay(&cores.order("second", "Bo", 1)), "committed", "{bank}");
+
+        for (id, deadline) in [("near", cores.scheme.in_an_hour()), ("far", passed)] {
+            let legs = [(0, -5), (1, 5)].map(|(it, amount)| Leg::new(centre.tellers[it], ACCOUNT, amount));
+            let reference = Some(format!("{:032x}~{}~details", 1, deadline.0));
+            let status = centre.escrow.settle(Settlement { reference, ..Settlement::new(id, legs.to_vec()) });
+            assert_eq!(status.wait().unwrap().outcome, settlement::Outcome::Refunded, "{bank}, {id}");
+        }
+        assert_eq!(cores.check(), 8);
+    }
+}
+
+#[test]
+fn entries_keep_their_earlier_references_until_a_later_worker_asks_and_no_restore_moves_that_time() {
+    let world = crate::left_by_0_6::sandboxed();
+    let [directory, kernel] = world.kernels();
+    world.deploy::<settlement::Directory>(directory, "directory", settlement::directory::run, ());
+    let ledger = open_ledger(&world, directory, kernel, "EUR");
+    ledger.open_accounts(ACCOUNT, 1, 0, Some(true)).wait().unwrap();
+    let earlier = &include_bytes!("../3ff6ef27/bank.wasm")[..];
+    let bank = world.deploy::<Bank>(kernel, "bank", earlier, (ledger.reference(),));
+    bank.use_core(ACCOUNT).wait().unwrap();
+    let core: Remote<'_, Core> = world.remote(bank.core().wait().unwrap());
+    let (backup, mut first) = (world.backup(kernel), None);
+    for _ in 0..2 {
+        world.upgrade(kernel, "bank", vatkeep_vats::BANK, ()).unwrap();
+        world.advance(A_WHILE);
+        let (served_until, upgraded) = (world.now(), core.upgraded().wait().unwrap());
+        assert!(first.is_some() || upgraded >= served_until);
+        assert_eq!(*first.get_or_insert(upgraded), upgraded);
+        world.restore(kernel, &backup);
+    }
+    assert_eq!(Cores::new(&world).books[0].core.upgraded().wait(), Ok(Time(0)));
+}
+
 #[test]
 fn a_short_keep_for_refuses_no_new_id_that_is_dated_at_its_days_start() {
     let world = World::new();

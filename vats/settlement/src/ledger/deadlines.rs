@@ -4,7 +4,8 @@
 //! has the ledger *bar* that ID with that deadline and hash. A bar shuts out nothing else, so a wrong clock does no lasting harm.
 //!
 //! A bank before version 0.8 has the ledger [pass] all deadlines up to its clock's time, by the floor of its [lines](super::dates).
-//! That floor counts until a bank says that it needs it no more.
+//! No one knows all that was called off on that word, so it stands for good. A later bank stops it from rising, and *exempts* each new
+//! payment that is under it, as all are for a while after a fast clock.
 
 use vatkeep_sdk::prelude::*;
 
@@ -28,7 +29,7 @@ const ANY_HASH: u64 = 0;
 #[record(compact)]
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Floors {
-    /// What is left of the lines' floor, once a bank has said how much it needs.
+    /// The lines' floor as it was when a bank first said that it passes no more deadlines.
     passed: Option<Time>,
     /// The latest deadline whose bar has been pruned.
     pruned: Time,
@@ -39,6 +40,9 @@ pub(crate) struct Floors {
 pub(super) struct Deadlines {
     #[map(name = "bars")]
     bars: Map<Bar, ()>,
+    /// Those that `passed` does not bar. One that a restore loses is only declined.
+    #[map(name = "exemptions")]
+    exemptions: Map<Bar, ()>,
     /// One row.
     #[map(name = "deadline_floors")]
     floors: Map<u8, Floors>,
@@ -83,6 +87,14 @@ fn hash_of(share: &PackedShare) -> Option<u64> {
     u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
 }
 
+fn bars_of(payments: &[(String, Time, u64)]) -> Result<Vec<Bar>> {
+    ensure!(payments.len() <= MOST_BARRED, "name at most {MOST_BARRED} payments in one call");
+    let bar = |(id, deadline, hash): &(String, Time, u64)| {
+        check_id(id).map(|()| (*deadline, Id::of(id).to_string(), *hash))
+    };
+    payments.iter().map(bar).collect()
+}
+
 impl Ledger {
     #[inline(always)]
     pub(super) fn check_deadline(&self, share: &PackedShare) -> Result<(), Objection> {
@@ -96,18 +108,18 @@ impl Ledger {
     #[inline(never)]
     fn has_passed(&self, deadline: Time, share: &PackedShare) -> bool {
         let Floors { passed, pruned } = self.deadlines.floors();
-        let is_barred = |hash| self.deadlines.has_bar(&(deadline, share.id.to_string(), hash));
-        passed.map_or(deadline < self.line_time(), |passed| deadline < now() || deadline <= passed)
-            || deadline <= pruned
-            || hash_of(share).into_iter().chain([ANY_HASH]).any(is_barred)
+        let bar = |hash| (deadline, share.id.to_string(), hash);
+        let is_exempt = || hash_of(share).is_some_and(|hash| self.deadlines.exemptions.contains(&bar(hash)));
+        passed.map_or(deadline < self.line_time(), |passed| {
+            deadline < now() || deadline <= passed && !is_exempt()
+        }) || deadline <= pruned
+            || hash_of(share).into_iter().chain([ANY_HASH]).any(|hash| self.deadlines.has_bar(&bar(hash)))
     }
 
     pub(super) fn bar(&mut self, payments: &[(String, Time, u64)]) -> Result<()> {
         self.check_open()?;
-        ensure!(payments.len() <= MOST_BARRED, "name at most {MOST_BARRED} payments in one call");
-        payments.iter().try_for_each(|(id, ..)| check_id(id))?;
-        let bars = payments.iter().map(|(id, deadline, hash)| (*deadline, Id::of(id).to_string(), *hash));
-        let mut bars = Vec::from_iter(bars.filter(|bar| !self.deadlines.has_bar(bar)));
+        let mut bars = bars_of(payments)?;
+        bars.retain(|bar| !self.deadlines.has_bar(bar));
         bars.sort_unstable();
         if !bars.is_empty() {
             self.deadlines.keep_bars(&bars);
@@ -116,13 +128,16 @@ impl Ledger {
         Ok(())
     }
 
-    /// The bank has barred each payment that it has called off by the floor, and whose deadline is after `since`.
-    pub(super) fn reopen(&mut self, since: Time) -> Result<()> {
-        self.check_open()?;
-        let floors = self.deadlines.floors();
-        let passed = floors.passed.unwrap_or_else(|| self.dating.latest_floor()).min(since);
+    /// Returns the time up to which a deadline needs that.
+    pub(super) fn exempt(&mut self, payments: &[(String, Time, u64)]) -> Result<Time> {
+        let (new, floors) = (bars_of(payments)?, self.deadlines.floors());
+        let passed = match floors.passed {
+            Some(passed) => passed,
+            None => self.check_open().map(|()| self.dating.latest_floor())?,
+        };
         self.change_floors(Floors { passed: Some(passed), ..floors });
-        Ok(())
+        new.iter().filter(|it| it.0 <= passed).for_each(|it| self.deadlines.exemptions.insert(it, &()));
+        Ok(passed)
     }
 
     fn change_floors(&mut self, floors: Floors) {
@@ -132,12 +147,16 @@ impl Ledger {
         }
     }
 
-    /// Puts a floor in the place of a slice of the bars up to the `horizon`. Returns whether none of those is left.
+    /// Puts a floor in the place of a slice of the bars up to the `horizon`, and drops such exemptions. Returns whether none is left.
     pub(super) fn prune_bars(&mut self, horizon: Time) -> bool {
         let is_whole = self.is_whole();
-        let old = self.deadlines.bars.iter().take_while(|(bar, ())| is_whole && bar.0 <= horizon);
-        let old = Vec::from_iter(old.take(page_of(MOST_BARRED)).map(|(bar, ())| bar));
-        let Some(&(latest, ..)) = old.last() else { return true };
+        let old_of = |map: &Map<Bar, ()>| {
+            let old = map.iter().take_while(|(bar, ())| is_whole && bar.0 <= horizon);
+            Vec::from_iter(old.take(page_of(MOST_BARRED)).map(|(bar, ())| bar))
+        };
+        let (old, exempt) = (old_of(&self.deadlines.bars), old_of(&self.deadlines.exemptions));
+        self.deadlines.exemptions.set_many(exempt.iter().map(|bar| (bar, None::<()>)));
+        let Some(&(latest, ..)) = old.last() else { return exempt.is_empty() };
         let floors = self.deadlines.floors();
         self.change_floors(Floors { pruned: floors.pruned.max(latest), ..floors });
         self.deadlines.bars.set_many(old.iter().map(|bar| (bar, None::<()>)));

@@ -747,9 +747,10 @@ impl Ledger {
         tail!(Self::find_holds(this, Search::new(sought)))
     }
 
-    /// For that vat, which has barred all that it has called off by `pass_deadlines`, and whose deadlines are after `since`.
-    pub fn reopen_deadlines(&mut self, since: Time) -> Result<()> {
-        self.reopen(since)
+    /// For that vat, which passes no more deadlines. These payments are new, so none was called off by `pass_deadlines`. Returns
+    /// the time up to which a deadline needs this.
+    pub fn exempt_payments(&mut self, payments: Vec<(String, Time, u64)>) -> Result<Time> {
+        self.exempt(&payments)
     }
 
     /// For that vat. Those of these lines whose balances, as version 0.7 showed them, may be false.

@@ -384,10 +384,11 @@ fn a_silent_member_that_joins_a_roll_call_after_its_end_holds_up_no_recovery() {
 }
 
 const DAY_MS: i64 = 24 * 3600 * 1000;
+const HASH: u64 = 5;
 
 impl<'w> Market<'w> {
     fn with_deadline(&self, id: &str, deadline: Time) -> Settlement {
-        Settlement { reference: Some(format!("hash~{}~details", deadline.0)), ..self.swap(id, 1) }
+        Settlement { reference: Some(format!("{HASH:032x}~{}~details", deadline.0)), ..self.swap(id, 1) }
     }
 
     fn code_with_deadline(&self, id: &str, deadline: Time) -> Option<Cause> {
@@ -438,7 +439,7 @@ fn a_pruned_bar_still_stops_its_payment_when_the_clock_is_set_back() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let (deadline, backups) = (world.now(), back_up(&world, &market.banks[1..]));
-    market.ledgers[1].reopen_deadlines(deadline).wait().unwrap();
+    market.ledgers[1].exempt_payments(vec![]).wait().unwrap();
     market.ledgers[1]
         .bar_payments(["x", "y"].map(|id| (id.to_owned(), deadline, 0)).to_vec())
         .wait()
@@ -455,22 +456,25 @@ fn a_pruned_bar_still_stops_its_payment_when_the_clock_is_set_back() {
 }
 
 #[test]
-fn a_ledger_that_a_fast_clock_has_shut_opens_again_on_its_banks_word() {
+fn a_ledger_that_a_fast_clock_has_shut_takes_each_payment_that_its_bank_exempts() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let (ledger, backups) = (market.ledgers[1], back_up(&world, &market.banks[1..]));
     let (before, deadline) = (world.now(), world.now() + Duration::from_secs(3000));
+    let code_if_exempt = |id: &str| {
+        assert!(ledger.exempt_payments(vec![(id.to_owned(), deadline, HASH)]).wait().unwrap() > deadline);
+        market.code_with_deadline(id, deadline)
+    };
     for round in ["first", "second"] {
         world.skew_clock(market.banks[1], DAY_MS);
         ledger.pass_deadlines(2).wait().unwrap();
         world.skew_clock(market.banks[1], 0);
         assert_eq!(market.code_with_deadline(&format!("{round} shut"), deadline), Some(Cause::Declined));
-        ledger.reopen_deadlines(world.now()).wait().unwrap();
-        assert_eq!(market.code_with_deadline(&format!("{round} open"), deadline), None);
+        assert_eq!(code_if_exempt(&format!("{round} open")), None);
     }
     market.banks.iter().for_each(|bank| world.skew_clock(*bank, -DAY_MS));
     restore(&world, &backups);
-    assert_eq!(market.code_with_deadline("restored", deadline), None);
+    assert_eq!(code_if_exempt("restored"), None);
     assert_eq!(market.code_with_deadline("passed", before), Some(Cause::Declined));
 }
 
@@ -536,7 +540,7 @@ fn a_recovering_ledger_answers_no_question_with_a_guess() {
         balance_after(1, 0),
         pass_deadlines(1,),
         bar_payments([("x", 0, 0)],),
-        reopen_deadlines(0,),
+        exempt_payments([("x", 0, 0)],),
         locate("west", none, 1)
     );
 
@@ -553,8 +557,7 @@ fn a_recovering_ledger_answers_no_question_with_a_guess() {
 }
 
 #[test]
-#[should_panic(expected = "it is stored")]
-fn known_issue_a_refused_member_still_has_its_refunds_stored() {
+fn a_refused_member_has_no_refund_stored() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let (ledger, (kernel, stranger)) = (market.ledgers[0], market.stranger("escrow"));
@@ -591,8 +594,7 @@ fn known_issue_an_escrow_can_commit_a_hold_that_was_being_screened_in_a_backup()
 
 /// The calls are those of a bank that gives up its order and forgets it, and is then upgraded.
 #[test]
-#[should_panic(expected = "it was paid after its deadline had been passed")]
-fn known_issue_an_order_that_was_given_up_under_a_fast_clock_commits_once_its_ledger_reopens() {
+fn an_order_that_was_given_up_under_a_fast_clock_stays_so_when_its_ledger_takes_new_ones() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let (ledger, deadline) = (market.ledgers[0], world.now() + Duration::from_secs(3000));
@@ -601,7 +603,7 @@ fn known_issue_an_order_that_was_given_up_under_a_fast_clock_commits_once_its_le
     world.skew_clock(market.banks[0], DAY_MS);
     assert!(ledger.pass_deadlines(1).wait().unwrap() > deadline && market.open_holds(0) == 0);
     world.skew_clock(market.banks[0], 0);
-    ledger.reopen_deadlines(world.now()).wait().unwrap();
+    ledger.exempt_payments(vec![("y".into(), deadline, HASH)]).wait().unwrap();
     world.heal();
     let outcome = settling.wait().unwrap().outcome;
     assert_eq!(outcome, Outcome::Refunded, "it was paid after its deadline had been passed");
@@ -634,8 +636,7 @@ fn reopens_after_round_trips_of(amount: i64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it stays closed")]
-fn known_issue_a_backup_is_too_old_for_a_hold_that_outlasted_a_prune_and_was_then_dropped() {
+fn a_backup_is_not_too_old_for_a_hold_that_outlasted_a_prune_and_was_then_dropped() {
     for prunes in [false, true] {
         let world = World::new();
         let market = Enrolled::new(&world);
@@ -656,7 +657,10 @@ fn known_issue_a_backup_is_too_old_for_a_hold_that_outlasted_a_prune_and_was_the
         world.run();
         restore(&world, &backups);
         let recovery = recovery(market.ledgers[0]);
-        assert!(recovery.open || prunes);
         assert!(recovery.open, "it stays closed: {recovery:?}");
+        assert_eq!(
+            (market.open_holds(0), market.ledgers[0].balance(1).wait().unwrap().balance),
+            (0, OPENING)
+        );
     }
 }

@@ -1,11 +1,11 @@
 //! Making sure that a payment whose deadline has passed here can never be paid, whatever any clock says later.
 //!
 //! The ledger *bars* just that payment. An earlier ledger can only refuse every deadline up to its clock's time, and a later one
-//! goes on refusing those until the bank has barred what it released on that word, and has it *reopen* them.
+//! goes on refusing those, but for each that the bank *exempts* as it first learns of it.
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Clearing, ClearingCalls, Direction, State, clearing, direction, identity::Terms};
+use super::{Clearing, ClearingCalls, clearing, identity::Terms};
 use crate::{
     PATIENCE, Page, answer, answer_if_served,
     bank::{Bank, THE_LEDGER, funds},
@@ -14,7 +14,6 @@ use crate::{
 
 /// The ledger's limit.
 pub(super) const MOST_BARRED: usize = 1000;
-const RETRY: Duration = Duration::from_secs(5);
 
 /// An ID, a deadline, and the low half of the details' hash, which spares other payers' payments.
 pub(super) type Bar = (String, Time, u64);
@@ -23,15 +22,6 @@ pub(super) const ANY_HASH: u64 = 0;
 
 pub(super) fn bar_of(id: &str, terms: Terms) -> Bar {
     (id.to_owned(), terms.deadline, terms.hash.1)
-}
-
-#[record]
-#[derive(Default)]
-pub(super) struct Reopening {
-    /// The ledger takes deadlines after this.
-    since: Option<Time>,
-    /// No other try begins until then.
-    rests_until: Option<Moment>,
 }
 
 /// Says of each whether the ledger has no hold for it. `None` from an earlier ledger.
@@ -66,7 +56,7 @@ pub(super) async fn bar(bank: Ref<Bank>, account: u64, payments: &[Bar]) -> Resu
     catch_up(bank).await?;
     ensure!(history == incarnation(), "the bank was restored meanwhile");
     if !is_barred {
-        clearing(bank).update(|it| it.reopening.since = None);
+        clearing(bank).update(|it| it.shut_until = None);
     }
     Ok(are_over)
 }
@@ -95,46 +85,17 @@ async fn ask_earlier_ledger(bank: Ref<Bank>, account: u64, payments: &[Bar]) -> 
 }
 
 impl Clearing {
-    pub(super) fn reopen_if_shut(&mut self, this: Ref<Self>) {
-        let Reopening { since, rests_until } = &mut self.reopening;
-        if since.is_none_or(|it| now() < it) && *rests_until <= Some(Moment::now()) {
-            *rests_until = Some(Moment::now() + RETRY);
-            _ = this.reopen(now(), (now(), 0));
-        }
+    /// For payments that have just been given their entries. The ledger has this before any of their transfers.
+    pub(super) fn exempt<'a>(&self, this: Ref<Self>, new: impl IntoIterator<Item = (&'a str, Terms)>) {
+        let shut = new.into_iter().filter(|(_, terms)| self.shut_until.is_none_or(|it| terms.deadline <= it));
+        let shut = Vec::from_iter(shut.map(|(id, terms)| bar_of(id, terms)));
+        shut.chunks(MOST_BARRED).for_each(|some| self.ask_to_exempt(this, some));
     }
-}
 
-/// One slice. Returns where to go on.
-pub(super) async fn reopen(
-    this: Ref<Clearing>,
-    since: Time,
-    after: (Time, u64),
-) -> Result<Option<(Time, u64)>> {
-    let (bank, last, released) = this.update(|it| {
-        it.reopening.rests_until = Some(Moment::now() + RETRY);
-        let (mut last, mut released) = (None, Vec::new());
-        for (key, names) in it.parcels_after(Some(after)).sliced() {
-            let entries = it.entries.get_many(&names);
-            released.extend(names.into_iter().zip(entries).filter_map(|(name, entry)| {
-                let entry = entry.filter(|it| it.state == State::Released && it.terms.deadline > since)?;
-                (direction(&name) == Direction::In).then(|| bar_of(&name.0, entry.terms))
-            }));
-            last = Some(key);
-            if released.len() >= MOST_BARRED {
-                break;
-            }
+    pub(super) fn ask_to_exempt(&self, this: Ref<Self>, payments: &[Bar]) {
+        let until = self.bank.read(|it| it.place.party).call::<Time>("exempt_payments", (payments,));
+        if self.shut_until.is_none() {
+            _ = this.hear_floor(until);
         }
-        (it.bank, last, released)
-    });
-    for some in released.chunks(MOST_BARRED) {
-        ask_to_bar(bank, some).await?.ok_or("the ledger bars nothing yet")?;
     }
-    if last.is_some() {
-        sleep(Duration::ZERO).await;
-    } else {
-        answer(THE_LEDGER, PATIENCE, bank.read(|it| it.place.party).call::<()>("reopen_deadlines", (since,)))
-            .await?;
-        this.update(|it| it.reopening = Reopening { since: Some(since), rests_until: None });
-    }
-    Ok(last)
 }

@@ -164,9 +164,6 @@ pub struct CoreTerms {
     /// The settlement account.
     pub account: u64,
     pub currency: Option<String>,
-    /// Up to then the bank's entries in ISO 20022 had references of an earlier form, which they keep.
-    #[serde(default)]
-    pub upgraded: Option<Time>,
 }
 
 /// All that a bank's core needs. It pays only from the settlement account.
@@ -192,10 +189,14 @@ fn check_account(bank: Ref<Bank>, account: u64) -> Result<()> {
 impl Core {
     pub async fn terms(this: Ref<Self>) -> Result<CoreTerms> {
         admit(this.read(|it| it.of), async |bank| {
-            let upgraded = clearing(bank).read(|it| it.upgraded);
-            Ok(CoreTerms { account: own_account(bank)?, currency: Bank::currency(bank).await?, upgraded })
+            Ok(CoreTerms { account: own_account(bank)?, currency: Bank::currency(bank).await? })
         })
         .await
+    }
+
+    /// For the ISO 20022 worker: the time up to which entries have references of an earlier form. It never changes.
+    pub async fn upgraded(this: Ref<Self>) -> Result<Time> {
+        admit(this.read(|it| it.of), async |bank| super::fix_upgraded(bank, now).await).await
     }
 
     /// As the bank's.

@@ -141,9 +141,10 @@ pub struct Clearing {
     /// The last parcel that pruning has passed, while it goes through them.
     #[serde(default, rename = "passed")]
     passed: Option<(Time, u64)>,
-    #[serde(default, rename = "reopening")]
-    reopening: barring::Reopening,
-    /// See [`CoreTerms::upgraded`].
+    /// The ledger takes no deadline up to this unless its payment is [exempt](barring). `None` until it has said.
+    #[serde(default, rename = "shut_until")]
+    shut_until: Option<Time>,
+    /// See [`Core::upgraded`]. Earlier workers ignore it, so it is set when a later one first asks.
     #[serde(default, rename = "upgraded")]
     upgraded: Option<Time>,
     identity: u64,
@@ -196,11 +197,10 @@ impl Clearing {
         settling::inquire(this, &sent, end, is_first == Some(true)).await
     }
 
-    /// Has the ledger bar what has been released, from the parcel after that one on.
-    pub async fn reopen(this: Ref<Self>, since: Time, after: (Time, u64)) -> Result<()> {
-        match barring::reopen(this, since, after).await? {
-            Some(after) => tail!(Self::reopen(this, since, after)),
-            None => Ok(()),
+    /// Waits for the ledger's answer to an exemption.
+    pub async fn hear_floor(this: Ref<Self>, until: Promise<Time>) {
+        if let Ok(until) = until.await {
+            this.update(|it| it.shut_until = Some(until));
         }
     }
 
@@ -301,8 +301,8 @@ impl Clearing {
     pub(super) fn add_to(bank: Ref<Bank>) {
         if let Some(this) = bank.read(|it| it.clearing) {
             return this.update(|it| {
-                it.upgraded.get_or_insert_with(now);
                 if it.serial > 0 || it.account.is_some() {
+                    it.ask_to_exempt(this, &[]);
                     this.wake_at_group_end();
                 }
             });
@@ -333,8 +333,8 @@ impl Clearing {
             inherited: 0,
             whole_in: 0,
             passed: None,
-            reopening: Default::default(),
-            upgraded: Some(Time(0)),
+            shut_until: None,
+            upgraded: None,
             identity: random(),
             news: Bell::default(),
             round: 0,
@@ -358,6 +358,11 @@ impl Bank {
         self.clearing().update(|it| it.account = it.account.or(Some(account)));
     }
 
+    /// The first stands.
+    pub(super) fn take_upgraded(&self, time: Time) {
+        self.clearing().update(|it| _ = it.upgraded.get_or_insert(time));
+    }
+
     pub(super) fn note_predecessor(&self) {
         self.clearing().update(|it| it.replaced = Some(now()));
     }
@@ -371,9 +376,24 @@ fn clearing(bank: Ref<Bank>) -> Ref<Clearing> {
     bank.read(Bank::clearing)
 }
 
+/// Returns the time that stands, once no restore can change it.
+async fn fix_upgraded(bank: Ref<Bank>, time: impl FnOnce() -> Time) -> Result<Time> {
+    let known = || clearing(bank).read(|it| it.upgraded);
+    if known().is_none() {
+        catch_up(bank).await?;
+    }
+    if known().is_none() {
+        companion::note(bank, &Note::Upgraded(time().0)).await?;
+    }
+    known().ok_or_else(|| crate::for_now("unavailable", "the kernel was restored"))
+}
+
 pub(super) async fn adopt(bank: Ref<Bank>, account: u64) -> Result<()> {
     catch_up(bank).await?;
     barring::check_ledger(bank, account).await?;
+    if bank.read(Bank::settlement_account).is_none() {
+        fix_upgraded(bank, Time::default).await?;
+    }
     if bank.read(Bank::settlement_account).is_none_or(|it| it == account) {
         companion::note(bank, &Note::Core(account)).await?;
     }

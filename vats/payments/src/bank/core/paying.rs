@@ -197,6 +197,8 @@ impl Clearing {
                 post.add(bank, entry.offer(name, details));
                 true
             }));
+        let new = drafts.iter().zip(&are_new).filter(|it| *it.1);
+        self.exempt(this, new.map(|((draft, _), _)| (&*draft.name.0, draft.terms)));
         let names = self.keep_parcel(parcel);
         let letters = post.send(self, Letter::Offers);
         self.watch(

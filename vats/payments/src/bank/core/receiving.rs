@@ -80,6 +80,7 @@ impl Clearing {
                 None if self.account.is_none() || payee.is_some() && payee != self.account => {
                     if name.0.starts_with(returns::PREFIX) && !is_too_far(terms.deadline) {
                         self.keep_copy(&mut parcel, &name, terms, details);
+                        self.exempt(this, [(&*name.0, terms)]);
                     }
                     Some(no_core())
                 }
@@ -96,6 +97,7 @@ impl Clearing {
             };
             verdicts.push((name.0, terms, why));
         }
+        self.exempt(this, rows.iter().map(|(name, entry, _)| (&*name.0, entry.terms)));
         let names = self.keep_parcel(parcel);
         if !rows.is_empty() {
             self.append(&rows, &[]);

@@ -74,12 +74,13 @@ impl Clearing {
                 let is_turned_back = is_news(place, entry) && verdicts[place].2 == key_taken;
                 if is_turned_back {
                     entry.terms.deadline.0 = entry.terms.deadline.0.saturating_sub(1);
-                    again.push(name.clone());
+                    again.push((name.clone(), entry.terms));
                 }
                 is_turned_back
             });
             if !again.is_empty() {
-                _ = this.remind(from, again);
+                self.exempt(this, again.iter().map(|(name, terms)| (&*name.0, *terms)));
+                _ = this.remind(from, Vec::from_iter(again.into_iter().map(|it| it.0)));
             }
         }
     }

@@ -109,7 +109,6 @@ impl Clearing {
 pub(super) async fn round(this: Ref<Clearing>) {
     let (round, has_more) = this.update(|it| {
         (it.round, it.sweeps_by) = (it.round + 1, Moment::now() + LEASE);
-        it.reopen_if_shut(this);
         // After a restore, its hub may be another.
         (it.round, it.bank.read(|bank| bank.place().is_informed()) && it.sweep_some(this))
     });
