@@ -20,6 +20,8 @@ use crate::{
 
 /// So many under one ID may not be all.
 const FULL_LIST: usize = 100;
+/// How far back a search for a repeat's first message goes. A repeat's header may be days later than its settlement date.
+const REPEAT_DAYS: u64 = 9;
 
 /// What a message says of the payment that it is about, besides its references.
 #[derive(Clone, Default)]
@@ -136,13 +138,25 @@ impl Worker {
     pub(crate) async fn find_own(&self, claims: &Claims<'_>) -> Result<Option<CorePayment>> {
         let (found, said) = (self.find(claims, Direction::Out, |_| true).await?, &claims.references);
         let references = References { message: None, created: None, ..said.clone() };
-        if found.is_some() || references == *said || references.identity().is_none() || said.day.is_none() {
+        if found.is_some() || references == *said || references.identity().is_none() {
             return Ok(found);
         }
-        let why = "the payment with that identifier and date first came with another `GrpHdr`; \
-            leave out `OrgnlGrpInf`, or give the first";
-        let other = self.find(&Claims { references, ..claims.clone() }, Direction::Out, |_| true).await?;
-        other.map_or(Ok(None), |_| Err(Refusal::new(409, "NARR", why)))
+        let (days, why) = match said.day {
+            Some(_) => (
+                claims.days(),
+                "that identifier and date first came with another `GrpHdr`; leave out `OrgnlGrpInf`, or give the first",
+            ),
+            None => {
+                let last = *claims.days().end();
+                (
+                    last.saturating_sub(REPEAT_DAYS)..=last,
+                    "that identifier first came with another `GrpHdr`; give its `IntrBkSttlmDt`",
+                )
+            }
+        };
+        let other =
+            self.find_in(days, &Claims { references, ..claims.clone() }, Direction::Out, |_| true).await?;
+        other.map_or(Ok(None), |_| Err(Refusal::new(409, "NARR", format!("a payment with {why}"))))
     }
 
     /// The pacs.008 in that direction which those claims name, of those that are wanted.
@@ -152,10 +166,20 @@ impl Worker {
         direction: Direction,
         is_wanted: impl Fn(&CorePayment) -> bool,
     ) -> Result<Option<CorePayment>> {
+        self.find_in(claims.days(), claims, direction, is_wanted).await
+    }
+
+    async fn find_in(
+        &self,
+        days: RangeInclusive<u64>,
+        claims: &Claims<'_>,
+        direction: Direction,
+        is_wanted: impl Fn(&CorePayment) -> bool,
+    ) -> Result<Option<CorePayment>> {
         if claims.references.identity().is_none() {
             return Err(Refusal::malformed("it needs an `OrgnlTxId`, `OrgnlUETR` or `OrgnlMsgId`"));
         }
-        let ids = Vec::from_iter(claims.days().flat_map(|day| claims.references.payment_ids(Day(day))));
+        let ids = Vec::from_iter(days.flat_map(|day| claims.references.payment_ids(Day(day))));
         let lists = try_join_all(ids.iter().map(|id| self.core.look_up(id))).await?;
         // The bank lists its own first.
         if direction == Direction::In && lists.iter().any(|it| it.len() >= FULL_LIST) {

@@ -173,6 +173,14 @@ async fn each_message_moves_money_once_and_says_only_what_is_so() {
     assert_eq!(north.post(INQUIRY).await, "200 ACSC");
     let resent = "<TxInf><OrgnlGrpInf><OrgnlMsgId>resent</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>";
     assert_eq!(north.post(&INQUIRY.replace("<TxInf>", resent)).await, "409 NARR");
+    for day in ["02", "06"] {
+        let header = resent
+            .replace("</OrgnlG", &format!("<OrgnlCreDtTm>2026-03-{day}T10:00:00Z</OrgnlCreDtTm></OrgnlG"));
+        let undated =
+            INQUIRY.replace("<IntrBkSttlmDt>2026-03-02</IntrBkSttlmDt>", "").replace("<TxInf>", &header);
+        assert_eq!(north.post(&undated).await, "409 NARR");
+        assert_eq!(north.post(&undated.replace("rent-1", "rent-9")).await, "200 PDNG NOOR");
+    }
     assert_eq!(north.post(&INQUIRY.replace("invoice-17", "another")).await, "200 PDNG NOOR");
     assert_eq!(south.post(INQUIRY).await, "200 PDNG NOOR");
 
