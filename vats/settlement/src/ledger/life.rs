@@ -19,6 +19,11 @@ use crate::{
 
 const UNVOTED: &str = "the ledger's hook has not accepted it";
 
+/// How a hub has an ID refunded: by a payment under this reference, to an account that no ledger can open.
+fn is_void(share: &PackedShare) -> bool {
+    share.moves.last().is_some_and(|it| it.account == u64::MAX) && share.shown_bytes().ends_with(b"voided")
+}
+
 /// A share for which the ledger has no hold.
 struct Unheld<'a> {
     ledger: &'a mut Ledger,
@@ -95,6 +100,9 @@ impl Books for Unheld<'_> {
         let Self { ledger, session, number, share, is_firm, may_wait, has_twin, is_over_with_twin, .. } =
             self;
         let scope = session.scope().map_err(|reason| Objection::Declined(reason.at(share.moves[0].leg)))?;
+        if is_void(share) {
+            return Err(Objection::Declined(Reason::new(Cause::Declined, "its payer has voided the ID")));
+        }
         ledger.check_deadline(share)?;
         ledger.check_doubtful(share)?;
         if *has_twin {

@@ -82,7 +82,14 @@ impl Ledger {
 
     pub(super) fn read_terms(&self, session: &mut Session) {
         if session.terms.is_none() {
-            session.terms = self.terms_of(&session.connection);
+            // Like a revoked one, an empty one stores nothing here: no refund, and no fact for which the ledger would be a witness.
+            let unless_empty = |terms: Terms| match terms == Terms::nothing() {
+                true => {
+                    Err(Reason::new(Cause::NotAllowed, "its mandate may not debit or credit any account"))
+                }
+                false => Ok(terms),
+            };
+            session.terms = self.terms_of(&session.connection).map(|it| it.and_then(unless_empty));
         }
     }
 

@@ -32,6 +32,14 @@ pub fn pay(
     Ok(status.code)
 }
 
+/// The payee's ledger keeps nothing for that member, so no other kernel would have a refund.
+#[track_caller]
+fn assert_turned_away(escrow: Remote<'_, Escrow>, id: &str, [from, to]: [Ref<Teller>; 2]) {
+    let terms = Settlement::new(id, vec![Leg::new(from, 1, -1), Leg::new(to, 2, 1)]);
+    let error = escrow.settle(terms).wait().unwrap_err();
+    assert_eq!(error.data(), Some(Refusal { code: Cause::NotAllowed, repeat: false }), "{error}");
+}
+
 #[track_caller]
 pub fn assert_refused(teller: Pending<'_, Ref<Teller>>, why: &str) {
     let error = teller.wait().unwrap_err().to_string();
@@ -70,7 +78,7 @@ fn a_ledger_refuses_one_member_before_or_after_they_meet_and_can_take_that_back_
     ["k0", "k2"].into_iter().for_each(|member| ledger.refuse(member).wait().unwrap());
     assert_refused(stranger.payee("k1"), "gives no mandate");
     assert_refused(escrow.connect_member("k1"), "gives no mandate");
-    assert_eq!(pay(escrow, "refused", [own, payee], 1), Ok(Some(Cause::NotAllowed)));
+    assert_turned_away(escrow, "refused", [own, payee]);
     ledger.mandate("member:k0", Terms { debit: Accounts(vec![]), credit: None, limit: 5 }).wait().unwrap();
     assert_eq!(pay(escrow, "taken", [own, payee], 1), Ok(None));
 }
@@ -90,7 +98,10 @@ fn the_mandates_that_members_have_claimed_follow_the_acceptance_and_those_set_by
         [("a", Some(10), Some(Cause::OverLimit)), ("b", None, Some(Cause::NotAllowed)), ("c", Some(50), None)]
     {
         ledger.accept_members(limit, None).wait().unwrap();
-        assert_eq!(pay(escrow, id, [own, tellers[0]], 20), Ok(code));
+        match code {
+            Some(Cause::NotAllowed) => assert_turned_away(escrow, id, [own, tellers[0]]),
+            code => assert_eq!(pay(escrow, id, [own, tellers[0]], 20), Ok(code)),
+        }
         assert_eq!(pay(other, id, [others_own, tellers[1]], 20), Ok(None));
     }
     ledger.accept_members(Some(100), None).wait().unwrap();
