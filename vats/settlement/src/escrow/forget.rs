@@ -97,7 +97,7 @@ impl Escrow {
         }
         let is_done = slice.has_room(SLICE_LEGS);
         self.delete(&mut slice.gone, horizon);
-        is_done && self.files.forget_one(horizon)
+        is_done && self.files.forget_one(horizon) && self.books.forget_dropped(horizon)
     }
 
     /// Adds a settlement that is due to the slice, or has it looked at again.

@@ -205,6 +205,9 @@ impl Escrow {
             }
             if attempt.is_finished() {
                 finished.push(*number);
+                if !has_outcome {
+                    self.books.note_dropped(*number, attempt);
+                }
                 self.recovery.note_finished(*number);
                 self.suspects.note_finished(*number, &attempt.id);
                 if self.spared.note_finished(*number) {

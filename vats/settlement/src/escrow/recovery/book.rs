@@ -21,6 +21,8 @@ use crate::{
 
 /// How many legs of any ledger's one crank looks at.
 const SCANNED_LEGS: usize = 600;
+/// A backup that has the hold of a try which was dropped sooner is at most so much younger than those that a prune leaves behind.
+const LONG_OPEN: Duration = Duration::from_secs(10);
 const MOST_SPANS: usize = 4;
 /// The first span is in no index, and always read.
 const SPAN_TRIES: u64 = 1024;
@@ -60,11 +62,30 @@ pub(in crate::escrow) struct BookIndex {
     /// The latest try at each ledger that has been pruned.
     #[map(name = "forgotten")]
     pub forgotten: Map<String, u64>,
+    /// When each try was dropped that had been open for long. Later ones may be pruned while backups still have its holds.
+    #[map(name = "dropped_late")]
+    dropped_late: Map<u64, Time>,
 }
 
 impl BookIndex {
     pub fn add(&mut self, ledger: &str, number: u64) {
         self.spans.insert(&(number / SPAN_TRIES, ledger.to_owned()), &());
+    }
+
+    /// For a try that has finished with no outcome, and whose row goes at once.
+    #[cold]
+    pub fn note_dropped(&mut self, number: u64, attempt: &Try) {
+        if attempt.begun().elapsed() > LONG_OPEN {
+            self.dropped_late.insert(&number, &now());
+        }
+    }
+
+    /// Returns whether none was due.
+    pub fn forget_dropped(&mut self, horizon: Time) -> bool {
+        let old = self.dropped_late.iter().take_while(|(_, at)| *at <= horizon).take(crate::SLICE_ROWS);
+        let old = Vec::from_iter(old.map(|(number, _)| number));
+        self.dropped_late.set_many(old.iter().map(|number| (number, None::<Time>)));
+        old.is_empty()
     }
 }
 
@@ -182,10 +203,10 @@ impl Escrow {
         let (mut ends, mut scanned, mut last, mut near) = (Vec::new(), 0, 0, Near::default());
         for &number in holds {
             let attempt = self.tries.get(number, &mut near);
-            ensure!(
-                attempt.is_some() || !was_restored || self.books.forgotten.get(ledger) < Some(number),
-                "{TOO_OLD}"
-            );
+            let may_be_pruned = || {
+                self.books.forgotten.get(ledger) >= Some(number) && !self.books.dropped_late.contains(&number)
+            };
+            ensure!(attempt.is_some() || !was_restored || !may_be_pruned(), "{TOO_OLD}");
             (scanned, last) = (scanned + attempt.as_ref().map_or(0, Try::weight), number);
             let end = attempt.map_or(is_whole.then_some(End::Dropped), |attempt| attempt.end());
             ends.extend(end.map(|end| (number, end)));
