@@ -19,7 +19,7 @@
 
 `World::with_small_limits` has a hundredth of the bytes, fuel and rows in a page, and 32 awaits, and fails on any trap. So a test of a second meets what took a national load.
 
-Batches keep their real size under those limits, so some seeds trap that a real crank would not. Of seeds 6 to 400 of `no_mix_of_scattered_work_traps`, 55 do, nearly all in a ledger's `exchange`, which is bounded by 200 legs and not by cost. One more is S7, and in seed 71 a `prune` beside cut-off ledgers never ends, for a reason that is not known.
+Batches and messages keep their real size under those limits. Wider seeds of `no_mix_of_scattered_work_traps` thus found that [a message's texts were not counted](bugs/messages-counted-legs-and-not-texts.md), and [a `prune` that never ended](bugs/prune-chased-its-own-respites.md).
 
 At first `is_spent()` could turn false again, since reading earns fuel, and a loop could then take an early end for the last. A reader saw that. It now stays true.
 

@@ -20,6 +20,9 @@ use super::{
 const TRUST: Duration = Duration::from_millis(60);
 /// What one message has at most, unless it is one try. It takes a ledger about a millisecond.
 const MOST_LEGS: usize = 200;
+/// A ledger reads and stores so much of a try's ID and terms for the cost of a leg.
+const LEG_BYTES: usize = 160;
+/// Of memos and notes.
 const MOST_BYTES: usize = 128 << 10;
 /// A flight may have so many times that, if it is spread over enough ledgers.
 const MOST_MESSAGES: usize = 5;
@@ -74,7 +77,7 @@ pub(super) struct Load {
 enum Purpose {
     #[default]
     Slice,
-    /// With how many legs it has at each ledger. Names may share a place.
+    /// With its load at each ledger. Names may share a place.
     Flight(Box<[u16; LEDGER_PLACES]>),
     /// A full disk may have refused its ends. So what they add to it must be little enough, and this is the sum.
     Drain(usize),
@@ -83,7 +86,8 @@ enum Purpose {
 #[derive(Default)]
 pub(super) struct Weight {
     purpose: Purpose,
-    legs: usize,
+    /// In bytes, of which a leg counts for at least [`LEG_BYTES`].
+    load: usize,
     bytes: usize,
 }
 
@@ -94,7 +98,10 @@ impl Weight {
 
     /// Returns false if it is now too much. A try that has finished still counts a little.
     pub fn add(&mut self, next: Option<&Try>) -> bool {
-        let (is_first, legs) = (self.legs == 0, next.map_or(1, |it| it.leg_count as usize));
+        const MOST_LOAD: usize = MOST_LEGS * LEG_BYTES;
+        let texts = next.map_or(0, |it| it.id.as_bytes().len() + it.terms.packed().len());
+        let (legs, parts) = next.map_or((1, 1), |it| (it.leg_count as usize, it.parcels.len()));
+        let (is_first, each) = (self.load == 0, texts.max(legs.div_ceil(parts) * LEG_BYTES));
         self.bytes += next.map_or(0, |it| it.memo_bytes() + it.parcels.len() * it.note.len());
         let (mut times, mut has_room) = (1, true);
         match (&mut self.purpose, next) {
@@ -104,8 +111,8 @@ impl Weight {
                     next.iter().flat_map(|it| (0..it.parcels.len()).map(move |part| (it, part)))
                 {
                     let share = &mut shares[ledger_place(attempt.ledger_bytes(part))];
-                    *share = share.saturating_add(legs.div_ceil(attempt.parcels.len()) as u16);
-                    has_room &= usize::from(*share) <= MOST_LEGS;
+                    *share = share.saturating_add(each.try_into().unwrap_or(u16::MAX));
+                    has_room &= usize::from(*share) <= MOST_LOAD;
                 }
             }
             (Purpose::Drain(stored), Some(attempt)) => {
@@ -114,8 +121,8 @@ impl Weight {
             }
             _ => {}
         }
-        self.legs += legs;
-        is_first || has_room && self.legs <= times * MOST_LEGS && self.bytes <= times * MOST_BYTES
+        self.load += (legs * LEG_BYTES).max(2 * texts);
+        is_first || has_room && self.load <= times * MOST_LOAD && self.bytes <= times * MOST_BYTES
     }
 }
 
@@ -126,7 +133,7 @@ impl Load {
 
     /// Returns false if it does not fit.
     pub fn add(&mut self, escrow: &Escrow, number: u64) -> bool {
-        if self.weight.legs > 0 && is_spent() {
+        if self.weight.load > 0 && is_spent() {
             return false;
         }
         let count = self.round.len();

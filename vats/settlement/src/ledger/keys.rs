@@ -100,6 +100,9 @@ impl Ledger {
         let other_arbiter = || refused(Cause::IdUsed, "has had this deal from an arbiter of another version");
         let key = self.key_of(id, account);
         match key {
+            Some(Key::Try(name)) if self.tries.is_too_dear_to_look_up(name) => {
+                return Err(refused(Cause::UnderWay, &format!("may have `{id}` on hold")));
+            }
             Some(Key::Try(name)) if self.tries.is_held(name) => return Err(under_way()),
             Some(Key::Hold(_, hold)) if self.earlier.holds.contains(&hold) => return Err(under_way()),
             Some(Key::Try(name)) => return Err(Objection::Paid(self.owner(name))),

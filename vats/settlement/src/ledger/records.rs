@@ -265,6 +265,22 @@ impl Tries {
             || tip.is_none_or(|tip| number <= tip.last) && self.is_held_in_batch(name)
     }
 
+    /// To see whether a try is held takes the whole of its batch, while that is open. A message cannot stop halfway, and each of
+    /// its repeats may need another.
+    #[cold]
+    pub fn is_too_dear_to_look_up(&self, name @ (connection, number): TryName) -> bool {
+        let may_be_open = |tip: &Tip| {
+            number <= tip.unlisted
+                && self
+                    .open_batches
+                    .iter_from(&(name, 0))
+                    .next()
+                    .is_some_and(|it| it.0.0.0 == connection && it.0.0.1 <= tip.unlisted)
+                || tip.find(number).is_some()
+        };
+        self.is_in_message && is_spent() && self.in_hand(name).is_none() && may_be_open(&self.tip(connection))
+    }
+
     pub fn hold(&self, name: TryName) -> Option<Held> {
         self.held.get(&name).map(|row| Held::from_row(&row)).or_else(|| self.hold_in_batch(name))
     }

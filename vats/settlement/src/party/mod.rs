@@ -119,6 +119,9 @@ pub struct Party {
     subjects: Map<(String, u64), ()>,
     #[map(name = "ripening")]
     ripening: Map<(Time, u64), strike::Ripening>,
+    /// One row, from when a pass has put off an act until its end: its horizon then. So no pass looks at an act twice.
+    #[map(name = "pass_horizon")]
+    pass_horizon: Map<u8, Time>,
     /// The start of each [rewritten](rewrite) page by its end, and the starts of those that have struck acts.
     #[map(name = "pages")]
     pages: Map<u64, u64>,

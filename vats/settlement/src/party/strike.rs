@@ -87,6 +87,7 @@ pub(crate) fn strike_slice<R: Role>(role: &R, horizon: Time) -> Result<bool> {
         let life = life(act)?;
         party.update(|it| it.file(*number, &life));
     }
+    let horizon = party.read(|it| it.pass_horizon.get(&0)).map_or(horizon, |it| it.min(horizon));
     while has_room(room)
         && let Some((key, (subject, last))) =
             party.read(|it| it.ripening.iter().next()).filter(|it| it.0.0 <= horizon)
@@ -106,6 +107,7 @@ pub(crate) fn strike_slice<R: Role>(role: &R, horizon: Time) -> Result<bool> {
         party.update(|it| {
             if is_kept {
                 it.ripening.remove(&key);
+                it.pass_horizon.insert(&0, &horizon);
                 return it.ripening.insert(&(now() + RESPITE, key.1), &(subject.clone(), None));
             }
             if last.is_none() {
@@ -117,7 +119,11 @@ pub(crate) fn strike_slice<R: Role>(role: &R, horizon: Time) -> Result<bool> {
     if party.update(Party::resume_rewriting) {
         role.wake();
     }
-    Ok(has_room(room))
+    let is_done = has_room(room);
+    if is_done {
+        party.update(|it| it.pass_horizon.remove(&0));
+    }
+    Ok(is_done)
 }
 
 /// A slice that has done nothing yet always has some.

@@ -132,7 +132,7 @@ fn follow<C>(mut next: impl FnMut(Option<C>) -> Option<C>) {
 
 #[test]
 fn no_mix_of_scattered_work_traps() {
-    for seed in 0..6 {
+    for seed in (0..13).chain([20, 71]) {
         println!("seed {seed}");
         let world = World::with_small_limits();
         let mut scheme = Scheme::new(&world, seed);
