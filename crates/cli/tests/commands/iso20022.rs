@@ -390,11 +390,13 @@ async fn a_payment_is_named_only_by_what_is_true_of_it_and_each_entry_has_its_ow
             .enumerate()
             .map(|(place, it)| it[0].replace('#', it[1 + usize::from(place == wrong)]));
         let inquiry = INQUIRY.replace(between(INQUIRY, "<TxInf>", "</TxInf>"), &String::from_iter(fields));
-        assert_eq!(
-            north.post(&inquiry).await,
-            if wrong < CLAIMS.len() { "200 PDNG NOOR" } else { "200 ACSC" },
-            "{wrong}"
-        );
+        let expected = match wrong {
+            // A repeat may have had that header.
+            0 | 2 => "409 NARR",
+            _ if wrong < CLAIMS.len() => "200 PDNG NOOR",
+            _ => "200 ACSC",
+        };
+        assert_eq!(north.post(&inquiry).await, expected, "{wrong}");
     }
 
     // Two accounts pay under one ID, and each is paid back.
