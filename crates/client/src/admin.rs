@@ -21,7 +21,8 @@ use vatkeep_api::{
 use vatkeep_requests::{
     ClientValue,
     admin::{
-        Answer, AuditReport, Command, Page, Paging, PeerInfo, PromiseInfo, Status, VatInfo, WaitHistogram,
+        Answer, AuditReport, Command, Page, Paging, PeerInfo, PromiseInfo, SEND_THE_MODULE, Status, VatInfo,
+        WaitHistogram,
     },
 };
 use vatkeep_wire::{KernelId, Name};
@@ -161,8 +162,14 @@ impl Admin {
         module: &[u8],
         args: &(impl Serialize + ?Sized),
     ) -> Result<Ref, Error> {
-        self.url(Command::Deploy { vat: vat.into(), module: module.into(), args: Self::arguments(args)? })
-            .await
+        let (code, args) = (blake3::hash(module).into(), Self::arguments(args)?);
+        // A kernel's vats mostly share one module, which is megabytes long. An earlier program does not know this command.
+        match self.url(Command::DeployAgain { vat: vat.into(), code, args: args.clone() }).await {
+            Err(error) if error.code == Code::BadRequest || error.message == SEND_THE_MODULE => {
+                self.url(Command::Deploy { vat: vat.into(), module: module.into(), args }).await
+            }
+            answer => answer,
+        }
     }
 
     pub async fn upgrade(

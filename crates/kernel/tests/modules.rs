@@ -6,7 +6,10 @@ use std::{cell::RefCell, rc::Rc};
 
 use leader::{Leader, NULL};
 use vatkeep_abi::{CodeId, Delivery, End, Host, ValueBuf, Vm};
-use vatkeep_kernel::{ClientValue, Storage, admin::Command};
+use vatkeep_kernel::{
+    ClientValue, Storage,
+    admin::{Command, SEND_THE_MODULE},
+};
 
 #[derive(Clone, Default)]
 struct Unloaded(Rc<RefCell<Vec<CodeId>>>);
@@ -43,6 +46,28 @@ fn the_module_of_a_refused_deploy_is_unloaded() {
     assert!(leader.command(deploy(b"other")).is_err());
 
     assert_eq!(unloaded.0.take(), [CodeId(blake3::hash(b"other").into())]);
+}
+
+#[test]
+fn a_module_need_not_be_sent_again_while_it_is_the_last_and_is_loaded() {
+    let mut leader = Leader::new(Unloaded::default(), |checkpoint| checkpoint);
+    let again = |leader: &mut Leader, vat: &str, module: &[u8]| {
+        let args = ClientValue { body: vec![0x80], refs: Vec::new() };
+        let command = Command::DeployAgain { vat: vat.into(), code: blake3::hash(module).into(), args };
+        leader.command(command).map(drop).map_err(|error| error.0)
+    };
+    let unknown = Err(SEND_THE_MODULE.to_owned());
+    assert_eq!(again(&mut leader, "twin", b"first"), unknown);
+    leader.command(deploy(b"first")).unwrap();
+    assert_eq!(
+        [b"other", b"first"].map(|module| again(&mut leader, "twin", module)),
+        [unknown.clone(), Ok(())]
+    );
+
+    leader.command(upgrade(b"other")).unwrap();
+    assert!(again(&mut leader, "twin", b"other").unwrap_err().contains("exists with other code"));
+    leader.crash_and_restart(Unloaded::default());
+    assert_eq!(again(&mut leader, "third", b"other"), unknown);
 }
 
 fn upgrade(module: &[u8]) -> Command {

@@ -24,6 +24,8 @@ pub struct Page<T> {
     pub next: Option<u64>,
 }
 
+pub const SEND_THE_MODULE: &str = "the kernel does not have that module at hand; send it";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Command {
@@ -37,6 +39,8 @@ pub enum Command {
         module: Vec<u8>,
         args: ClientValue,
     },
+    /// As `Deploy`, if the module that the kernel was last given has this hash. Otherwise it fails with [`SEND_THE_MODULE`].
+    DeployAgain { vat: String, code: [u8; 32], args: ClientValue },
     /// [`Answer::Done`]. An upgrade to the module that the vat already runs changes nothing.
     Upgrade {
         vat: String,

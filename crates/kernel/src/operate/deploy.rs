@@ -1,12 +1,14 @@
 //! Deploying and upgrading vats. Either is one crank on the new code, and changes nothing unless that commits.
 
+use std::rc::Rc;
+
 use vatkeep_abi::CodeId;
 use vatkeep_wire::Token;
 
-use super::{Answered, describe_arguments, refuse};
+use super::{Answered, describe_arguments, old_code, rebuild, refuse, routine};
 use crate::{
     ClientValue, Kernel, Refusal,
-    admin::{AdminError, Answer},
+    admin::{AdminError, Answer, SEND_THE_MODULE},
     clients::{ClientStep, check_size},
     history::Past,
     state::{Message, VatId, VatRow},
@@ -31,10 +33,53 @@ pub(super) fn code_id(module: &[u8]) -> CodeId {
     CodeId(*blake3::hash(module).as_bytes())
 }
 
+/// All that the kernel reads in a module's bytes.
+pub(super) struct Traits {
+    id: CodeId,
+    kind: [bool; 2],
+    is_old: bool,
+    routine: String,
+}
+
+impl Traits {
+    fn of(module: &[u8]) -> Rc<Self> {
+        Rc::new(Self {
+            id: code_id(module),
+            kind: rebuild::kind_of(module),
+            is_old: old_code::is_old(module),
+            routine: routine::listed_in(module).into(),
+        })
+    }
+}
+
 impl Kernel {
     pub(super) fn deploy(
         &mut self,
         name: &str,
+        module: &[u8],
+        args: &ClientValue,
+    ) -> Result<Token, AdminError> {
+        self.deploy_as(name, Traits::of(module), module, args)
+    }
+
+    /// Code that is loaded has passed every check of its bytes, and is stored.
+    pub(super) fn deploy_again(
+        &mut self,
+        name: &str,
+        code: [u8; 32],
+        args: &ClientValue,
+    ) -> Result<Token, AdminError> {
+        let known = self.operator.last_traits.clone().filter(|traits| traits.id.0 == code);
+        match known.filter(|traits| self.with_vats(|vats| vats.has_loaded(traits.id))) {
+            Some(traits) => self.deploy_as(name, traits, &[], args),
+            None => refuse(SEND_THE_MODULE),
+        }
+    }
+
+    fn deploy_as(
+        &mut self,
+        name: &str,
+        traits: Rc<Traits>,
         module: &[u8],
         args: &ClientValue,
     ) -> Result<Token, AdminError> {
@@ -45,7 +90,7 @@ impl Kernel {
             ));
         }
         if let Some(&vat) = self.vats.by_name.get(name) {
-            if self.vats.code_of(vat) != code_id(module) {
+            if self.vats.code_of(vat) != traits.id {
                 return refuse(format!(
                     "vat {name:?} exists with other code; upgrade it, or choose another name"
                 ));
@@ -68,31 +113,32 @@ impl Kernel {
         }
         self.operator.check_not_withdrawn(module)?;
         let vat = self.with_vats(|vats| vats.add_vat(name));
-        if let Err(error) = self.install(vat, module, args, |args| Cause::Start { args }) {
+        if let Err(error) = self.install(vat, traits.id, module, args, |args| Cause::Start { args }) {
             self.with_vats(|vats| vats.remove_last_vat());
             return Err(error);
         }
         self.record_install(format!("deploy vat {name} with"), vat, args)?;
         self.note_arguments(vat, DEPLOYED, args)?;
-        self.note_code(vat, module);
+        self.note_code(vat, traits);
         Ok(self.root_url(vat))
     }
 
     pub(super) fn upgrade(&mut self, name: &str, module: &[u8], args: &ClientValue) -> Answered {
         let vat = self.vat_named(name)?;
         self.operator.check_not_withdrawn(module)?;
-        let is_other_code = self.vats.code_of(vat) != code_id(module);
+        let traits = Traits::of(module);
+        let is_other_code = self.vats.code_of(vat) != traits.id;
         if is_other_code || self.has_other_arguments(vat, UPGRADED, args)? != Some(false) {
-            self.install(vat, module, args, |args| Cause::Upgrade { args })?;
+            self.install(vat, traits.id, module, args, |args| Cause::Upgrade { args })?;
             self.note_arguments(vat, UPGRADED, args)?;
             self.record_install(format!("upgrade vat {name} to"), vat, args)?;
         }
         // Also for the same module, since a kernel of version 0.4 may have installed it, and offered nothing.
         self.with_vats(|vats| vats.offer_open_calls(vat));
         if is_other_code {
-            self.note_code(vat, module);
+            self.note_code(vat, traits);
         } else if self.operator.is_restored_on_old_code(Past::new(&self.history), vat) {
-            self.note_code(vat, module);
+            self.note_code(vat, traits);
             self.record_action(format!("keep the code of vat {name} after a restore"));
         }
         Ok(Answer::Done)
@@ -163,6 +209,7 @@ impl Kernel {
     fn install(
         &mut self,
         vat: VatId,
+        id: CodeId,
         module: &[u8],
         args: &ClientValue,
         cause: fn(&Message) -> Cause<'_>,
@@ -171,7 +218,7 @@ impl Kernel {
             return refuse(format!("the module has {} bytes; the limit is {MAX_MODULE_BYTES}", module.len()));
         }
         check_size(args)?;
-        let (args, id) = (ClientStep::of(self).client_message(args.clone())?, code_id(module));
+        let args = ClientStep::of(self).client_message(args.clone())?;
         self.with_vats(|vats| vats.install(vat, id, module, cause(&args)))
     }
 
@@ -204,12 +251,13 @@ impl Kernel {
         rows.collect()
     }
 
-    fn note_code(&mut self, vat: VatId, module: &[u8]) {
-        self.operator.note_sdk(vat, module);
+    fn note_code(&mut self, vat: VatId, traits: Rc<Traits>) {
+        self.operator.note_kind(vat, traits.kind);
         self.clients.has_drawn_deeds.set(false);
         self.offer_lost_urls();
-        self.operator.note_code(Past::new(&self.history), vat, module);
-        self.operator.note_routine(self.vats[vat].row.root, module);
+        self.operator.note_code(Past::new(&self.history), vat, traits.is_old);
+        self.operator.note_routine(self.vats[vat].row.root, &traits.routine);
+        self.operator.last_traits = Some(traits);
         self.with_vats(|vats| vats.unpark_changed(vat));
     }
 }

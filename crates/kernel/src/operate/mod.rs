@@ -55,6 +55,8 @@ pub(crate) struct Operator {
     pub routines: Routines,
     /// Who gave the command that is running, if they said.
     acting: Option<String>,
+    /// Of the last module that was installed since the boot.
+    last_traits: Option<Rc<deploy::Traits>>,
     to_rebuild: Vec<crate::state::VatId>,
     /// Those whose pinned objects are [sketched](crate::clients::sketches).
     pub shipped_by_0_7: Vec<crate::state::VatId>,
@@ -69,6 +71,7 @@ impl Operator {
             commands: Commands::default(),
             routines: Routines::default(),
             acting: None,
+            last_traits: None,
             to_rebuild: Vec::new(),
             shipped_by_0_7: Vec::new(),
             runs_0_6_modules: false,
@@ -115,8 +118,11 @@ impl From<Obstacle> for AdminError {
 
 /// Like any other crank, such a command must see all that earlier cranks did.
 fn runs_a_vat(command: &Command) -> bool {
-    use Command::{CancelCall, Deploy, RetryCall, Upgrade};
-    matches!(command, Deploy { .. } | Upgrade { .. } | RetryCall { .. } | CancelCall { .. })
+    use Command::{CancelCall, Deploy, DeployAgain, RetryCall, Upgrade};
+    matches!(
+        command,
+        Deploy { .. } | DeployAgain { .. } | Upgrade { .. } | RetryCall { .. } | CancelCall { .. }
+    )
 }
 
 impl Kernel {
@@ -253,6 +259,9 @@ impl Kernel {
             }
             Command::Why { object } => return AuditStep::of(self).begin_why(id, object).map(|()| None),
             Command::Deploy { ref vat, ref module, ref args } => Answer::Url(self.deploy(vat, module, args)?),
+            Command::DeployAgain { ref vat, code, ref args } => {
+                Answer::Url(self.deploy_again(vat, code, args)?)
+            }
             Command::Upgrade { ref vat, ref module, ref args } => self.upgrade(vat, module, args)?,
             Command::Terminate { ref vat } => {
                 let named = self.vat_named(vat)?;
@@ -373,6 +382,7 @@ impl Kernel {
     fn need_command(&mut self, command: &Command) {
         match *command {
             Command::Deploy { ref vat, ref args, .. }
+            | Command::DeployAgain { ref vat, ref args, .. }
             | Command::Upgrade { ref vat, ref args, .. }
             | Command::AdoptArguments { ref vat, ref args } => {
                 self.need_vat(vat);

@@ -36,7 +36,7 @@ pub(super) fn has(module: &[u8], text: &[u8]) -> bool {
 }
 
 /// Whether it was built with an SDK that has no alarm for a restore.
-fn is_old(module: &[u8]) -> bool {
+pub(super) fn is_old(module: &[u8]) -> bool {
     module.starts_with(b"\0asm") && !has(module, b"\x19vatkeep_alarms_on_restore")
 }
 
@@ -86,9 +86,9 @@ impl Operator {
         Ok(())
     }
 
-    /// The operator has given the vat this module.
-    pub(super) fn note_code(&mut self, past: Past<'_>, vat: VatId, module: &[u8]) {
-        let row = if is_old(module) { history_hash(past) } else { REPLACED };
+    /// The operator has given the vat a module.
+    pub(super) fn note_code(&mut self, past: Past<'_>, vat: VatId, is_old: bool) {
+        let row = if is_old { history_hash(past) } else { REPLACED };
         self.db.installs.put((vat, OLD_CODE), row);
     }
 

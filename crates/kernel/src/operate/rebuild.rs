@@ -14,16 +14,12 @@ fn must_be_rebuilt(module: &[u8]) -> bool {
     has(module, b"\x19vatkeep_alarms_on_restore") && !has_sdk_of_0_7(module) && !has(module, b"lab/vats/")
 }
 
-fn kind_of(module: &[u8]) -> [bool; 2] {
+pub(super) fn kind_of(module: &[u8]) -> [bool; 2] {
     [must_be_rebuilt(module), super::old_code::is_shipped_by_0_7(module)]
 }
 
 impl Operator {
-    pub(super) fn note_sdk(&mut self, vat: VatId, module: &[u8]) {
-        self.note_kind(vat, kind_of(module));
-    }
-
-    fn note_kind(&mut self, vat: VatId, kind: [bool; 2]) {
+    pub(super) fn note_kind(&mut self, vat: VatId, kind: [bool; 2]) {
         for (list, belongs) in [&mut self.to_rebuild, &mut self.shipped_by_0_7].into_iter().zip(kind) {
             list.retain(|other| *other != vat);
             list.extend(belongs.then_some(vat));

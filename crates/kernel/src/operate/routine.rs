@@ -54,15 +54,18 @@ impl Routines {
     }
 }
 
+pub(super) fn listed_in(module: &[u8]) -> &str {
+    let listed = memchr::memmem::find(module, MARK).and_then(|at| {
+        let rest = &module[at + MARK.len()..];
+        str::from_utf8(&rest[..memchr::memchr(b';', rest)?]).ok()
+    });
+    // A vat that runs natively, in a test, has no exports to list anything in.
+    if module.starts_with(b"\0asm") { listed.unwrap_or("|") } else { "*|" }
+}
+
 impl Operator {
-    /// The vat with this root has been given `module`.
-    pub(super) fn note_routine(&mut self, root: ObjectId, module: &[u8]) {
-        let listed = memchr::memmem::find(module, MARK).and_then(|at| {
-            let rest = &module[at + MARK.len()..];
-            str::from_utf8(&rest[..memchr::memchr(b';', rest)?]).ok()
-        });
-        // A vat that runs natively, in a test, has no exports to list anything in.
-        let text = if module.starts_with(b"\0asm") { listed.unwrap_or("|") } else { "*|" };
+    /// The vat with this root has been given a module that has this list.
+    pub(super) fn note_routine(&mut self, root: ObjectId, text: &str) {
         self.db.routines.put(root, text.into());
         self.recall_routine(root);
     }

@@ -186,6 +186,8 @@ async fn provision(site: &Site, kernel: usize, admin: &Admin) -> Result<Director
     };
     // On a busy machine, kernels that wait too long for the first to compile it would all begin to do so.
     site.compiled.get_or_try_init(|| deploy_one("escrow", 0).map_ok(drop)).await?;
+    // The rest need not be sent a module that the kernel has.
+    deploy_one("escrow", 0).await?;
     let deploy = |role: &'static str, count| {
         let one = move |place: usize| async move {
             let (root, name) = deploy_one(role, place).await?;

@@ -88,9 +88,14 @@ impl VatStep<'_> {
         code
     }
 
+    /// If so, [`Self::install`] needs none of the module's bytes to start a vat.
+    pub(crate) fn has_loaded(&self, id: CodeId) -> bool {
+        self.runner.codes.contains(&(id, true))
+    }
+
     /// The module of a command is compiled before the command is judged.
     pub(crate) fn unload_refused(&mut self, id: CodeId) {
-        if !self.runner.codes.contains(&(id, true)) {
+        if !self.has_loaded(id) {
             self.runner.vm.as_mut().expect("no crank is running").unload(id);
         }
     }
