@@ -241,6 +241,7 @@ impl Ledger {
         last_try: u64,
     ) -> Result<()> {
         let known = self.connections.renew(tie, identity, &mandate, last_try);
+        let named_before = self.counts.named_escrows;
         let (escrow, lack) = (
             self.meet_escrow(&escrow, &tie.0, mandate.as_ref())?,
             if known.lack == Lack::Escrow { Lack::Nothing } else { known.lack },
@@ -249,7 +250,10 @@ impl Ledger {
             self.recovery.adopt(known.number);
             self.note_orphans(known.number);
         }
-        self.forget_aliases(escrow, |alias| alias == tie.1 || alias.is_empty());
+        // A new name has none, and a walk is dear even through an empty map.
+        if escrow <= named_before {
+            self.forget_aliases(escrow, |alias| alias == tie.1 || alias.is_empty());
+        }
         self.connections.keep(tie, &Connection { escrow, mandate, identity, lack, ..known });
         Ok(())
     }

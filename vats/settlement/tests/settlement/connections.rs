@@ -61,6 +61,56 @@ fn connect_all_keeps_those_that_answer_and_lists_the_rest() {
     assert_eq!(at_east.settle("x", 1).wait().unwrap().outcome, Outcome::Committed);
 }
 
+/// The link goes down after so many steps of a `connect_all`, which gives up. Returns whether it did.
+fn connect_until_cut(world: &World, market: &Market, mandate: Ref<Mandate>, steps: u32) -> bool {
+    let connecting = market.escrow.connect_all(vec![("late".to_owned(), mandate)]);
+    (0..steps).for_each(|_| _ = world.step());
+    world.cut(market.hub, market.banks[0]);
+    !connecting.wait().unwrap().is_empty()
+}
+
+#[test]
+fn repeats_of_connect_all_send_a_silent_ledger_nothing_more_and_end_once_it_answers() {
+    for steps in 0..8 {
+        let world = World::new();
+        let market = Market::native(&world);
+        let mandate = market.ledgers[0].mandate("hub", any_terms()).wait().unwrap();
+        if !connect_until_cut(&world, &market, mandate, steps) {
+            continue;
+        }
+        let repeat = || market.escrow.connect_all(vec![("late".to_owned(), mandate)]);
+        let owed = world.status(market.hub).outbox_entries;
+        (0..3).for_each(|_| assert_eq!(repeat().wait().unwrap().len(), 1));
+        let last = repeat();
+        world.run();
+        assert_eq!(world.status(market.hub).outbox_entries, owed, "after {steps} steps");
+        world.heal();
+        assert_eq!(last.wait(), Ok(Vec::new()));
+    }
+}
+
+#[test]
+fn the_ledger_has_the_mandate_of_the_last_connect_however_those_before_were_left_unanswered() {
+    for seed in 0..60 {
+        let (world, mut rng) = (World::new(), fastrand::Rng::with_seed(seed));
+        let market = Market::native(&world);
+        let mandates =
+            [1, 2].map(|it| market.ledgers[0].mandate(it.to_string(), rights::debiting(it)).wait().unwrap());
+        for _ in 0..rng.u32(1..4) {
+            let [first, second] = [(); 2].map(|()| mandates[rng.usize(..2)]);
+            rng.bool().then(|| world.heal());
+            rng.bool().then(|| market.escrow.connect_all(vec![("late".to_owned(), first)]));
+            connect_until_cut(&world, &market, second, rng.u32(..8));
+        }
+        let connecting = market.escrow.connect("late", mandates[0]);
+        world.run();
+        world.heal();
+        let market = Market { tellers: [connecting.wait().unwrap(), market.tellers[1]], ..market };
+        let paid = market.exchange("x", &[(0, 1, -1), (1, 1, 1)]).wait().unwrap();
+        assert_eq!(paid.outcome, Outcome::Committed, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_thousand_connections_fit_in_three_cranks_of_the_escrow() {
     let world = sandboxed();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{by_name::*, *};
 
-fn debiting(account: u64) -> Terms {
+pub(crate) fn debiting(account: u64) -> Terms {
     Terms { debit: Accounts::range(account, account), ..any_terms() }
 }
 

@@ -2,12 +2,14 @@
 //!
 //! A ledger goes by the last mandate that it was shown under a name, whatever became of that `connect`. So only the latest may
 //! succeed, and if it fails, the name's tellers must not lead to its mandate.
+//!
+//! A silent ledger may only have a long queue. So a repeat waits for what was asked before, which keeps its place there.
 
 use vatkeep_sdk::{granted, prelude::*};
 
-use super::{Asker, MOST_AT_ONCE, Unconnected, fingerprint};
+use super::{Asked, Asker, MOST_AT_ONCE, Unconnected, fingerprint};
 use crate::{
-    Mandate, MandateCalls, check_name,
+    Mandate, check_name,
     escrow::{
         Act, Escrow, Teller,
         courier::{Courier, Task},
@@ -53,31 +55,43 @@ async fn join_ledgers(
     patience: Option<Duration>,
     asker: Asker,
 ) -> Vec<Met> {
-    let addresses: Vec<_> = this.read(|_| ledgers.iter().map(|(_, mandate)| mandate.address()).collect());
-    wait(&addresses, patience).await;
-    let joins: Vec<Result<(String, Promise<Welcome>), String>> = this.update(|escrow| {
-        let identity = escrow.party().read(Party::identity);
-        let join = |((name, mandate), address): (&(String, _), &Promise<String>)| {
-            let address = heard(*address)?;
+    let asked: Vec<Asked> = this.update(|escrow| {
+        ledgers.iter().map(|(name, mandate)| escrow.connections.ask(name, *mandate)).collect()
+    });
+    wait(&Vec::from_iter(asked.iter().map(|it| it.address)), patience).await;
+    let joins: Vec<Result<(String, (u64, Promise<Welcome>)), String>> = this.update(|escrow| {
+        let (identity, mark) = (escrow.party().read(Party::identity), random());
+        let join = |((name, mandate), asked): (&(String, _), &Asked)| {
+            if asked.address.settled().is_none() {
+                escrow.connections.note_unanswered(name, *mandate, asked);
+            }
+            let address = heard(asked.address)?;
             check_address(&address).map_err(|_| "that is no mandate")?;
             let has_met = escrow.links.check_address(name, &address)?;
             if !has_met {
                 escrow.check_former_name(name, fingerprint(*mandate))?;
             }
-            escrow.note_shown(name, *mandate, asker)?;
-            let welcome =
-                granted::<Door>(&address, wire::GRANT).join(mandate, name, &escrow.name, identity, has_met);
-            Ok((address, welcome))
+            let earlier = asked.join.filter(|(mark, _)| escrow.connections.is_latest_join(name, *mark));
+            escrow.note_shown(name, *mandate, asker, earlier.map_or(mark, |it| it.0))?;
+            let join = earlier.unwrap_or_else(|| {
+                let door = granted::<Door>(&address, wire::GRANT);
+                (mark, door.join(mandate, name, &escrow.name, identity, has_met))
+            });
+            Ok((address, join))
         };
-        ledgers.iter().zip(&addresses).map(join).collect()
+        ledgers.iter().zip(&asked).map(join).collect()
     });
-    wait(&Vec::from_iter(joins.iter().flatten().map(|(_, welcome)| *welcome)), patience).await;
-    let met: Vec<Met> = this.read(|_| {
-        joins
-            .iter()
-            .cloned()
-            .map(|join| join.and_then(|(address, it)| Ok((address, heard(it)?.checked()?))))
-            .collect()
+    wait(&Vec::from_iter(joins.iter().flatten().map(|(_, (_, welcome))| *welcome)), patience).await;
+    let met: Vec<Met> = this.update(|escrow| {
+        let meet = |(((name, mandate), asked), join): ((&(String, _), &Asked), _)| -> Met {
+            let (address, join @ (_, welcome)): (String, (u64, Promise<Welcome>)) =
+                Result::<_, String>::clone(join)?;
+            if welcome.settled().is_none() {
+                escrow.connections.note_unanswered(name, *mandate, &Asked { join: Some(join), ..*asked });
+            }
+            Ok((address, heard(welcome)?.checked()?))
+        };
+        ledgers.iter().zip(&asked).zip(&joins).map(meet).collect()
     });
     wait(
         &Vec::from_iter(met.iter().flatten().filter_map(|(_, welcome)| welcome.receipt)),

@@ -13,7 +13,7 @@ use super::{
     links::{Flow, Link},
 };
 use crate::{
-    Drift, Mandate,
+    Drift, Mandate, MandateCalls,
     ledger::Welcome,
     party::{Party, Rank, Role, Tie, id_of},
 };
@@ -39,6 +39,18 @@ pub(super) struct Shown {
     mandate: u64,
     /// The operator's call has yet to end.
     is_awaited: bool,
+    /// Tells this `join` from any other under the name.
+    #[serde(default)]
+    mark: u64,
+}
+
+/// What a ledger has been asked, in order to connect it.
+#[record(compact)]
+#[derive(Clone, Copy)]
+struct Asked {
+    address: Promise<String>,
+    /// With its mark.
+    join: Option<(u64, Promise<Welcome>)>,
 }
 
 fn fingerprint(mandate: Ref<Mandate>) -> u64 {
@@ -89,9 +101,34 @@ pub(super) struct Connections {
     /// The names that have been disconnected, whether or not they were connected.
     #[map(name = "barred")]
     barred: Map<String, ()>,
+    /// What a `connect` has stopped waiting for, with its history and its mandate's fingerprint.
+    #[map(name = "unanswered")]
+    unanswered: Map<String, ((u64, u64), Asked)>,
 }
 
 impl Connections {
+    /// Asks for the mandate's address, unless the ledger still owes an earlier call an answer about it.
+    fn ask(&mut self, name: &str, mandate: Ref<Mandate>) -> Asked {
+        let is_owed = |asked: &Asked| match asked.join {
+            Some((_, welcome)) => welcome.settled().is_none(),
+            None => asked.address.settled().is_none(),
+        };
+        match self.unanswered.remove(name) {
+            Some((about, asked)) if about == (incarnation(), fingerprint(mandate)) && is_owed(&asked) => {
+                asked
+            }
+            _ => Asked { address: mandate.address(), join: None },
+        }
+    }
+
+    fn note_unanswered(&mut self, name: &str, mandate: Ref<Mandate>, asked: &Asked) {
+        self.unanswered.insert(name, &((incarnation(), fingerprint(mandate)), *asked));
+    }
+
+    fn is_latest_join(&self, name: &str, mark: u64) -> bool {
+        self.shown.get(name).is_some_and(|it| it.mark == mark)
+    }
+
     /// Returns whether no other mandate has been shown since, and the name has not been disconnected.
     fn end_showing(&mut self, name: &str, mandate: Ref<Mandate>) -> bool {
         let latest = self.shown.get(name).filter(|it| it.mandate == fingerprint(mandate));
@@ -197,6 +234,7 @@ impl Connections {
     fn remove(&mut self, name: &str) {
         self.barred.insert(name, &());
         self.shown.remove(name);
+        self.unanswered.remove(name);
         if let Some(Connected { mandate, .. }) = self.ledgers.remove(name) {
             self.unindex(name, mandate);
         }
@@ -204,7 +242,13 @@ impl Connections {
 }
 
 impl Escrow {
-    fn note_shown(&mut self, name: &str, mandate: Ref<Mandate>, asker: Asker) -> Result<(), String> {
+    fn note_shown(
+        &mut self,
+        name: &str,
+        mandate: Ref<Mandate>,
+        asker: Asker,
+        mark: u64,
+    ) -> Result<(), String> {
         let is_awaited = self
             .connections
             .shown
@@ -221,9 +265,10 @@ impl Escrow {
         if is_overtaken {
             return Err("the escrow's operator is changing its connection".into());
         }
-        self.connections
-            .shown
-            .insert(name, &Shown { mandate: fingerprint(mandate), is_awaited: asker == Asker::Operator });
+        self.connections.shown.insert(
+            name,
+            &Shown { mandate: fingerprint(mandate), is_awaited: asker == Asker::Operator, mark },
+        );
         Ok(())
     }
 

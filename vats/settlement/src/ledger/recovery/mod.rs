@@ -272,7 +272,7 @@ impl Ledger {
 
     /// No escrow before version 0.6 can make a hold any more, so no later backup lacks one.
     pub(super) fn note_if_complete(&mut self) {
-        if self.is_whole() {
+        if self.earlier.since.get(&0) != Some(Time::NEVER) && self.is_whole() {
             self.earlier.since.insert(&0, &Time::NEVER);
         }
     }
