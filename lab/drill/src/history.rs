@@ -98,6 +98,8 @@ pub enum Event {
     },
     /// A machine was started again. Its kernels had been down since about `since`.
     Resumed {
+        #[serde(default)]
+        machine: usize,
         t: Micros,
         since: Micros,
         kernels: Vec<usize>,

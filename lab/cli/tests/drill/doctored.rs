@@ -287,6 +287,31 @@ fn excuses_an_outage(
 }
 
 #[test]
+fn machines_that_restart_excuse_an_unmeasured_outage_only_if_two_were_down_together() {
+    let is_excused = |outages: [(usize, i64); 2]| {
+        let report = judge(Kind::Swap, |it, op| {
+            let Event::Start(start) = &mut it.0[0] else { panic!("a history begins with its start") };
+            start.copies = 3;
+            it.0.retain(|event| !matches!(event, Event::Fault { .. }));
+            it.0.extend(outages.map(|(machine, after)| Event::Resumed {
+                machine,
+                since: op.at + after,
+                t: op.at + after + 1000,
+                kernels: vec![op.origin],
+            }));
+            let (code, effect) = (vatkeep_api::Code::Threw, vatkeep_api::Effect::Ran);
+            let message = "the escrow could not measure an outage".into();
+            it.answer(op, Answer::Rejected { code, effect, state_lost: false, message });
+        });
+        !report.violations.iter().any(|it| it.contains("failed with no disk lost"))
+    };
+    assert_eq!(
+        [[(0, 0), (1, 500)], [(0, 0), (0, 500)], [(0, 0), (1, 2000)]].map(is_excused),
+        [true, false, false]
+    );
+}
+
+#[test]
 fn a_lost_disk_excuses_an_overdraft_only_if_the_lines_times_show_that_there_was_none() {
     let is_overdrawn = |times: Option<[(u64, u64); 2]>| {
         let report = judge(Kind::Swap, |it, op| {

@@ -26,6 +26,8 @@ const NEVER: Micros = Micros::MAX / 2;
 pub struct Window {
     /// Its place among the file's faults, unless a whole machine went.
     pub fault: Option<usize>,
+    /// The machine, if its processes are known to have ended.
+    machine: Option<usize>,
     pub from: Micros,
     pub until: Micros,
     kernel: usize,
@@ -134,6 +136,7 @@ impl Faults {
                     let restarts = hit.kind.restarts() || hit.kind == FaultKind::FullDisk;
                     faults.windows.push(Window {
                         fault: Some(hit.fault),
+                        machine: None,
                         from: *t,
                         until,
                         kernel,
@@ -145,8 +148,8 @@ impl Faults {
                         faults.lose(kernel, (*t, until), hit.kind, events);
                     }
                 }
-                Event::Resumed { t, since, kernels } => {
-                    faults.outage(kernels.iter().copied(), *since, *t, true)
+                Event::Resumed { machine, t, since, kernels } => {
+                    faults.outage(kernels.iter().copied(), *since, *t, true, Some(*machine))
                 }
                 _ => {}
             }
@@ -158,7 +161,7 @@ impl Faults {
         };
         for Outage { machine, from, until } in outages(events) {
             // Another copy may take over. If a process did restart, its own machine has recorded that.
-            faults.outage(kernels_on(machine), from, until, workload.copies > 1);
+            faults.outage(kernels_on(machine), from, until, workload.copies > 1, None);
         }
         for machine in vanished {
             let its_own = |track: &&Track| placement.clients_machine(track.op.origin) == *machine;
@@ -174,12 +177,13 @@ impl Faults {
                 };
                 faults.lost.extend(kernels.map(|kernel| (kernel, loss())));
             } else if let Some(t) = last_sign {
-                faults.outage(kernels, t, t, true);
+                faults.outage(kernels, t, t, true, Some(*machine));
             } else {
                 // With no history, no one knows when it went. Its kernels may have failed over at any time, but
                 // that touches nothing: their operations are still held to the bystanders' limits.
                 let unknown = |kernel| Window {
                     fault: None,
+                    machine: None,
                     from: NEVER,
                     until: -NEVER,
                     kernel,
@@ -212,10 +216,18 @@ impl Faults {
         self.lost.get(&peer).is_some_and(overlaps)
     }
 
-    fn outage(&mut self, kernels: impl Iterator<Item = usize>, from: Micros, until: Micros, restarts: bool) {
+    fn outage(
+        &mut self,
+        kernels: impl Iterator<Item = usize>,
+        from: Micros,
+        until: Micros,
+        restarts: bool,
+        machine: Option<usize>,
+    ) {
         let hides = Hides::of_outage(self.has_copies);
         self.windows.extend(kernels.map(|kernel| Window {
             fault: None,
+            machine,
             from,
             until,
             kernel,
@@ -455,7 +467,8 @@ impl Faults {
 fn is_one_of_two(window: &Window, all: &[&Window]) -> bool {
     let is_beside = |other: &&Window| {
         // A machine's outage is recorded both by its operator and by the machine.
-        let is_another = other.fault != window.fault;
+        let is_another = other.fault != window.fault
+            || other.machine.zip(window.machine).is_some_and(|(one, two)| one != two);
         is_another && other.restarts && other.from <= window.until && window.from <= other.until
     };
     window.restarts && all.iter().any(is_beside)

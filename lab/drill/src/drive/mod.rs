@@ -168,7 +168,12 @@ async fn phases(
     if resumed {
         let kernels = site.network.slots().iter().map(|slot| slot.kernel).collect();
         let t = site.clock.now();
-        site.record(Event::Resumed { t, since: earlier.last_sign.unwrap_or(t), kernels });
+        site.record(Event::Resumed {
+            machine: site.machine.place,
+            t,
+            since: earlier.last_sign.unwrap_or(t),
+            kernels,
+        });
     } else {
         end_phase(site, Phase::Setup, began.elapsed().as_secs_f64(), true);
     }
