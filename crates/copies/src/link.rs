@@ -101,6 +101,7 @@ pub(crate) struct Link {
     pub clocks_us: Option<(u64, u64)>,
     pub round_trips: Times,
     pub delays: Delays,
+    pub worst: crate::service::Worst,
     pub losses: Losses,
     /// What its present session said as it stopped, and where our log had last changed the members by then.
     pub parting: Option<(Pledge, Position)>,

@@ -2,6 +2,9 @@
 //!
 //! The lead must not go round. So a leader is judged by how it usually does and a rival by nearly its worst, a reason
 //! has to last, and a copy that was slow only while it led is not believed when it looks quick again.
+//!
+//! Crowded machines are slow in spells, each at its own time. So what a rival has lately been through itself is no quick
+//! reason to move.
 
 use std::fmt;
 
@@ -12,6 +15,10 @@ const FACTOR: u64 = 3;
 pub(crate) const MARGIN_US: u64 = 10_000;
 pub(crate) const MARGIN_PPM: u64 = 10_000;
 const SLOWER_TICKS: u64 = 30;
+/// For how long a leader must be slower than rivals that have lately been as slow.
+const LASTING_TICKS: u64 = 600;
+/// A rival's worst is remembered for one or two spans of this length.
+const WORST_TICKS: u64 = 1200;
 /// The wait for a preferred copy doubles each time that it has lately been given the lead, since it may fail again.
 const PREFERRED_TICKS: u64 = 200;
 /// When a former leader looks at its service again, and for how long it otherwise reports the old. That doubles too.
@@ -65,12 +72,45 @@ impl Service {
     }
 }
 
+/// The worst that another copy has lately reported of itself.
+#[derive(Default)]
+pub(crate) struct Worst {
+    span: u64,
+    /// Its service and its jitter, in this span and the one before.
+    spans: [(Service, u64); 2],
+}
+
+impl Worst {
+    /// At each tick.
+    pub fn add(&mut self, service: Service, jitter_us: u64, tick: u64) {
+        let span = tick / WORST_TICKS;
+        for _ in (std::mem::replace(&mut self.span, span)..span).take(2) {
+            self.spans = [Default::default(), self.spans[0]];
+        }
+        let (worst, worst_jitter_us) = self.spans[0];
+        self.spans[0] = (worst.combine(service, u64::max), worst_jitter_us.max(jitter_us));
+    }
+
+    pub fn service(&self) -> Service {
+        self.spans[0].0.combine(self.spans[1].0, u64::max)
+    }
+
+    pub fn jitter_us(&self) -> u64 {
+        self.spans[0].1.max(self.spans[1].1)
+    }
+}
+
 /// Why a leader should hand over.
 #[derive(Clone, Copy)]
 pub(crate) enum Reason {
     Sick(Trouble),
     Unwanted,
-    Slower { shortfall: Service, theirs: Service },
+    /// It `is_common` if that rival has lately been as slow.
+    Slower {
+        shortfall: Service,
+        theirs: Service,
+        is_common: bool,
+    },
     Preferred,
 }
 
@@ -83,13 +123,13 @@ impl fmt::Display for Reason {
             Self::Slower { shortfall, .. } if shortfall.loss_ppm > 0 => {
                 return write!(f, "{}% of this copy's packets are lost", shortfall.loss_ppm / 10_000);
             }
-            Self::Slower { shortfall, theirs } if shortfall.distance_us > 0 => {
+            Self::Slower { shortfall, theirs, .. } if shortfall.distance_us > 0 => {
                 ("a round trip to the nearer copy takes", shortfall.distance_us, theirs.distance_us)
             }
-            Self::Slower { shortfall, theirs } if shortfall.commit_us > 0 => {
+            Self::Slower { shortfall, theirs, .. } if shortfall.commit_us > 0 => {
                 ("a commit takes", shortfall.commit_us, theirs.commit_us)
             }
-            Self::Slower { shortfall, theirs } => {
+            Self::Slower { shortfall, theirs, .. } => {
                 ("messages are held up for", shortfall.delay_us, theirs.delay_us)
             }
         };
@@ -124,6 +164,7 @@ impl Streak {
 pub(crate) struct Restraint {
     /// In how many more ticks than not each reason has held.
     slower_ticks: u64,
+    lasting_ticks: u64,
     preferred_ticks: u64,
     /// The shortfall for which it last handed over, and until when it owns to that.
     record: Option<(Service, u64)>,
@@ -136,10 +177,13 @@ impl Restraint {
     pub fn weigh(&mut self, reason: Option<Reason>, tick: u64) -> bool {
         let count =
             |ticks: &mut u64, holds| *ticks = if holds { *ticks + 1 } else { ticks.saturating_sub(1) };
-        count(&mut self.slower_ticks, matches!(reason, Some(Reason::Slower { .. })));
+        count(&mut self.slower_ticks, matches!(reason, Some(Reason::Slower { is_common: false, .. })));
+        count(&mut self.lasting_ticks, matches!(reason, Some(Reason::Slower { .. })));
         count(&mut self.preferred_ticks, matches!(reason, Some(Reason::Preferred)));
         match reason {
-            Some(Reason::Slower { shortfall, .. }) if self.slower_ticks >= SLOWER_TICKS => {
+            Some(Reason::Slower { shortfall, .. })
+                if self.slower_ticks >= SLOWER_TICKS || self.lasting_ticks >= LASTING_TICKS =>
+            {
                 self.record = Some((shortfall, tick + (RECORD_TICKS << self.slow_tenures.doublings(tick))));
                 self.slow_tenures.add(tick);
             }
@@ -150,7 +194,7 @@ impl Restraint {
             }
             _ => return false,
         }
-        (self.slower_ticks, self.preferred_ticks) = (0, 0);
+        (self.slower_ticks, self.lasting_ticks, self.preferred_ticks) = (0, 0, 0);
         true
     }
 

@@ -76,8 +76,31 @@ impl Running {
         (Reverse(grade), link.is_preferred(), matched)
     }
 
+    fn remember_worst(&mut self, tick: u64) {
+        for link in self.links.values_mut() {
+            let is_sound = link.is_sound(tick);
+            let offer = link.offer().filter(|_| is_sound).unwrap_or_default();
+            let jitter_us = link.vitals().filter(|_| is_sound).map_or(0, |vitals| vitals.jitter_us);
+            link.worst.add(offer, jitter_us, tick);
+        }
+    }
+
+    /// For how long the steadiest heir's machine has lately held up its commits, as a rule, at its worst.
+    pub(super) fn heirs_hold_up_us(&self, context: &Context) -> u64 {
+        let links = self.heirs(context).filter_map(|copy| self.links.get(&copy));
+        let sound = links.filter(|link| link.is_sound(context.tick));
+        let hold_up_us = |link: &Link| {
+            let distance_us = link.offer().map_or(0, |offer| offer.distance_us);
+            link.worst.service().commit_us.saturating_sub(distance_us).max(link.worst.jitter_us())
+        };
+        sound.map(hold_up_us).min().unwrap_or(0)
+    }
+
     /// At each beat.
     pub fn choose_leader(&mut self, context: &mut Context, is_tick: bool) {
+        if is_tick {
+            self.remember_worst(context.tick);
+        }
         if let Some(reason) = self.inability(context).filter(|_| self.leads()) {
             // If no copy can take over yet, the next beat tries again.
             if self.node.raft.lead_transferee.is_none()
@@ -111,9 +134,9 @@ impl Running {
         self.tickets.as_ref().filter(|_| self.request.is_none())?;
         let sound = || self.heirs(context).filter(|&copy| self.answers_and_is_sound(context, copy));
         let rivals = sound().filter_map(|copy| Some((copy, self.reason_for(context, copy)?)));
-        match rivals
-            .max_by_key(|&(copy, reason)| (matches!(reason, Reason::Slower { .. }), self.merit(copy)))?
-        {
+        let urgency =
+            |reason| if let Reason::Slower { is_common, .. } = reason { Some(!is_common) } else { None };
+        match rivals.max_by_key(|&(copy, reason)| (urgency(reason), self.merit(copy)))? {
             (_, reason @ Reason::Slower { .. }) => {
                 Some((sound().max_by_key(|&copy| self.merit(copy))?, reason))
             }
@@ -125,8 +148,11 @@ impl Running {
         let (link, is_preferred) = (&self.links[&copy], self.is_preferred(context));
         let margin_us = MARGIN_US + 2 * self.successors_jitter_us(context);
         let (ours, theirs) = (self.service(context, copy, USUAL)?, link.offer()?);
-        if let Some(shortfall) = ours.excused_if(is_preferred).shortfall(theirs, margin_us) {
-            return Some(Reason::Slower { shortfall, theirs });
+        let ours = ours.excused_if(is_preferred);
+        if let Some(shortfall) = ours.shortfall(theirs, margin_us) {
+            let is_common =
+                ours.shortfall(link.worst.service(), MARGIN_US + 2 * link.worst.jitter_us()).is_none();
+            return Some(Reason::Slower { shortfall, theirs, is_common });
         }
         let ours = self.service(context, copy, BAD)?;
         let would_keep_it = theirs.excused_if(true).shortfall(ours, margin_us).is_none();

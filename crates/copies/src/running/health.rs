@@ -14,7 +14,10 @@ use crate::{
 const HUNG_BEATS: u64 = 40 * BEATS_PER_TICK;
 /// The same, at the least, if the kernel has stopped too, and so is probably waiting to read that disk.
 const LEAST_HUNG_BEATS: u64 = 4;
-/// The same, at the least, for a checkpoint or other background work that gets no further. Its syncs are far larger.
+/// Where commits are usually held up, one now and then takes this many times as long. So much is excused, up to a limit.
+const STALL_PER_HOLD_UP: u64 = 8;
+const MOST_COMMON_BEATS: u64 = 10 * BEATS_PER_TICK;
+/// As `HUNG_BEATS`, at the least, for a checkpoint or other background work that gets no further. Its syncs are far larger.
 const LEAST_HUNG_JOB_BEATS: u64 = 200 * BEATS_PER_TICK;
 /// When a kernel that has stopped makes the leader try the disks, and when it is stuck whatever they do.
 const PROBE_BEATS: u64 = 2;
@@ -93,7 +96,9 @@ impl Running {
 
     /// For a leader whose kernel has stopped too.
     fn least_hung_beats(&self, context: &Context) -> u64 {
-        self.health.disk_patience.beats(LEAST_HUNG_BEATS.max(self.excused_beats(context)))
+        let common_beats = STALL_PER_HOLD_UP * self.heirs_hold_up_us(context) / context.beat_us();
+        let excused_beats = self.excused_beats(context).max(common_beats.min(MOST_COMMON_BEATS));
+        self.health.disk_patience.beats(LEAST_HUNG_BEATS.max(excused_beats))
     }
 
     fn most_stuck_beats(&self, context: &Context) -> u64 {

@@ -65,6 +65,47 @@ fn a_disk_that_hangs_for_good_still_loses_the_lead_and_patience_fades() {
     }
 }
 
+/// Each machine has spells of a few seconds, at times of its own, in which its disk and its messages are slow, and its
+/// kernel now and then waits for that disk. Returns how many terms they cost.
+fn run_crowded(world: &mut World, seconds: u64) -> u64 {
+    let (term, mut slow_until_step) = (world.status(1).term, [0; 3]);
+    for step in 0..10 * seconds {
+        for (copy, until_step) in (1..).zip(&mut slow_until_step) {
+            if step >= *until_step + 40 && world.rng.u8(..40) == 0 {
+                *until_step = step + world.rng.u64(20..50);
+            }
+            let machine = world.machine(copy);
+            (machine.sync_us, machine.delay_us) = if step < *until_step { (60_000, 4000) } else { (2000, 0) };
+        }
+        let leader = world.leader();
+        let is_slow = leader > 0 && step < slow_until_step[leader as usize - 1];
+        if is_slow && world.rng.u8(..20) == 0 { hang(world, leader, 200, true) } else { world.run_ms(100) }
+    }
+    world.heal();
+    world.status(1).term - term
+}
+
+#[test]
+fn machines_that_are_slow_in_spells_keep_their_leader_but_not_one_that_is_dead_hung_or_slow_for_good() {
+    let faults: [(Stall, u64); 3] = [
+        (World::power_off, 600),
+        (
+            |world, copy| (world.machine(copy).disk_hangs, world.machine(copy).kernel_hangs) = (true, true),
+            1200,
+        ),
+        (|world, copy| world.machine(copy).sync_us = 60_000, 35_000),
+    ];
+    for (seed, (fault, most_ms)) in (0..9).zip(faults.repeat(3)) {
+        let mut world = World::with_seed(seed);
+        let moves = [40, 150].map(|seconds| run_crowded(&mut world, seconds));
+        assert!(moves[0] <= 2 && moves[1] == 0, "seed {seed}: {moves:?}, {:?}", world.notes);
+        let old = world.leader();
+        fault(&mut world, old);
+        let ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
+        assert!(ms <= most_ms, "seed {seed}: {ms} ms");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the lead went on moving")]
 fn known_issue_pauses_of_over_half_a_second_in_turn_never_stop_moving_the_lead() {
