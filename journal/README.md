@@ -177,6 +177,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [pay-measured](pay-measured.md): Payments by name.
 - [many-machines](many-machines.md): 600 kernels at the peak, on many machines.
 - [national-target](national-target.md): The busiest member of a national network, on many machines.
+- [setting-up](setting-up.md): Why 600 members could not be set up, and what a deploy and a connection cost.
 - [national-on-many-machines](national-on-many-machines.md): A national network's load, on many machines.
 - [time-at-3ff6ef27](time-at-3ff6ef27.md): Where the time went at the full size, before small members were made cheap.
 - [time-at-full-size](time-at-full-size.md): Where it goes now, and what stands in the way.

@@ -36,3 +36,27 @@ The most moves of one kernel's lead, in one run each, on a crowded machine. Ever
 On a quiet machine 0.7.0 had made about 7 and 4 for each kernel. In the copies' world, three kinds of stall cause at most three moves in the first round, and none in the next twenty.
 
 Pauses of over 0.55 s still move the lead each time.
+
+## Machines that are slow in spells
+
+On 20 crowded machines, 600 kernels moved their lead 256 times with no fault, 165 of them in the set-up. Counts from such logs must leave out the end of the run, when the machines stop one by one: here that added 173.
+
+| Why the leader went | In the set-up | Under load |
+|---|---|---|
+| Its commits, round trips or losses were far worse than a rival's | 79 | 71 |
+| Its disk had "hung", which can mean 50 ms | 39 | 3 |
+| It was silent or deaf, or the logs do not say | 47 | 17 |
+
+So three quarters were the leader's own choice. It set its last second and a half against a rival's, and on crowded machines the rival's bad spell is the next one. Patience did not help, since it is learnt only from stalls that have already cost a leader its place.
+
+Each copy now remembers the worst that the others have reported in the last minute or two. A leader that is no worse than that must stay slower for 30 s, and may wait for its disk eight times as long as the steadier rival's commits were held up, to at most 0.5 s. No message has changed.
+
+| Option | Why not |
+|---|---|
+| Never give way to a rival that has lately been as slow | One bad spell at both would keep a leader that is slow for good. |
+| Remember a rival's worst single sync | Sound disks have one of 100 ms each minute, which would excuse a leader whose every sync takes 60. |
+| Remember followers' late wake-ups for longer, against silences | Every real failover would pay for one pause. |
+
+In the copies' world, machines with spells of 2 to 5 s moved the lead 6 or 7 times in 190 s with three seeds. They now move it at most twice in the first 40 s, before every rival has had a spell, and then never.
+
+**What is left.** Of the 91 moves under load, 75 left two machines that were slower throughout, and those should move. Silences are judged as before.
