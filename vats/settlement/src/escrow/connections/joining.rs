@@ -60,7 +60,7 @@ async fn join_ledgers(
     });
     wait(&Vec::from_iter(asked.iter().map(|it| it.address)), patience).await;
     let joins: Vec<Result<(String, (u64, Promise<Welcome>)), String>> = this.update(|escrow| {
-        let (identity, mark) = (escrow.party().read(Party::identity), random());
+        let identity = escrow.party().read(Party::identity);
         let join = |((name, mandate), asked): (&(String, _), &Asked)| {
             if asked.address.settled().is_none() {
                 escrow.connections.note_unanswered(name, *mandate, asked);
@@ -71,13 +71,14 @@ async fn join_ledgers(
             if !has_met {
                 escrow.check_former_name(name, fingerprint(*mandate))?;
             }
-            let earlier = asked.join.filter(|(mark, _)| escrow.connections.is_latest_join(name, *mark));
-            escrow.note_shown(name, *mandate, asker, earlier.map_or(mark, |it| it.0))?;
-            let join = earlier.unwrap_or_else(|| {
-                let door = granted::<Door>(&address, wire::GRANT);
-                (mark, door.join(mandate, name, &escrow.name, identity, has_met))
-            });
-            Ok((address, join))
+            let earlier =
+                asked.join.filter(|(mark, _)| escrow.connections.is_latest_join(name, *mandate, *mark));
+            escrow.note_shown(name, *mandate, asker)?;
+            let join = || {
+                granted::<Door>(&address, wire::GRANT).join(mandate, name, &escrow.name, identity, has_met)
+            };
+            let welcome = earlier.map_or_else(join, |(_, welcome)| welcome);
+            Ok((address, (escrow.connections.mark(name), welcome)))
         };
         ledgers.iter().zip(&asked).map(join).collect()
     });

@@ -39,9 +39,6 @@ pub(super) struct Shown {
     mandate: u64,
     /// The operator's call has yet to end.
     is_awaited: bool,
-    /// Tells this `join` from any other under the name.
-    #[serde(default)]
-    mark: u64,
 }
 
 /// What a ledger has been asked, in order to connect it.
@@ -49,7 +46,7 @@ pub(super) struct Shown {
 #[derive(Clone, Copy)]
 struct Asked {
     address: Promise<String>,
-    /// With its mark.
+    /// With the name's mark at that time.
     join: Option<(u64, Promise<Welcome>)>,
 }
 
@@ -104,6 +101,9 @@ pub(super) struct Connections {
     /// What a `connect` has stopped waiting for, with its history and its mandate's fingerprint.
     #[map(name = "unanswered")]
     unanswered: Map<String, ((u64, u64), Asked)>,
+    /// Rises whenever something overtakes a name's `join`: another, or a disconnection. Most names have none.
+    #[map(name = "marks")]
+    marks: Map<String, u64>,
 }
 
 impl Connections {
@@ -125,8 +125,19 @@ impl Connections {
         self.unanswered.insert(name, &((incarnation(), fingerprint(mandate)), *asked));
     }
 
-    fn is_latest_join(&self, name: &str, mark: u64) -> bool {
-        self.shown.get(name).is_some_and(|it| it.mark == mark)
+    fn mark(&self, name: &str) -> u64 {
+        self.marks.get(name).unwrap_or(0)
+    }
+
+    /// Version 0.7, whose calls may still be open, leaves no mark.
+    fn is_latest_join(&self, name: &str, mandate: Ref<Mandate>, mark: u64) -> bool {
+        self.mark(name) == mark && self.shown.get(name).is_some_and(|it| it.mandate == fingerprint(mandate))
+    }
+
+    fn overtake_join(&mut self, name: &str) {
+        if self.shown.contains(name) {
+            self.marks.insert(name, &(self.mark(name) + 1));
+        }
     }
 
     /// Returns whether no other mandate has been shown since, and the name has not been disconnected.
@@ -233,6 +244,7 @@ impl Connections {
 
     fn remove(&mut self, name: &str) {
         self.barred.insert(name, &());
+        self.overtake_join(name);
         self.shown.remove(name);
         self.unanswered.remove(name);
         if let Some(Connected { mandate, .. }) = self.ledgers.remove(name) {
@@ -242,13 +254,7 @@ impl Connections {
 }
 
 impl Escrow {
-    fn note_shown(
-        &mut self,
-        name: &str,
-        mandate: Ref<Mandate>,
-        asker: Asker,
-        mark: u64,
-    ) -> Result<(), String> {
+    fn note_shown(&mut self, name: &str, mandate: Ref<Mandate>, asker: Asker) -> Result<(), String> {
         let is_awaited = self
             .connections
             .shown
@@ -265,10 +271,10 @@ impl Escrow {
         if is_overtaken {
             return Err("the escrow's operator is changing its connection".into());
         }
-        self.connections.shown.insert(
-            name,
-            &Shown { mandate: fingerprint(mandate), is_awaited: asker == Asker::Operator, mark },
-        );
+        self.connections.overtake_join(name);
+        self.connections
+            .shown
+            .insert(name, &Shown { mandate: fingerprint(mandate), is_awaited: asker == Asker::Operator });
         Ok(())
     }
 
