@@ -37,6 +37,9 @@ const BUSY_GAP_PER_PEER_US: u64 = 1000;
 const MOST_BUSY_GAP_US: u64 = 12_000;
 /// A gap is worth this much at most for each input of the last group, so it shrinks again if it gathers little.
 const GAP_PER_INPUT_US: u64 = 1000;
+/// A link's round trip includes the rests and syncs of the threads at both ends. Even the least of a busy link's has up to this
+/// much of those, which is no distance.
+const THREADS_ROUND_TRIP_US: u64 = 2 * LONGEST_GAP_US;
 /// One group in this many is watched for input, since that costs a look at the sockets.
 const GROUPS_PER_WATCH: u64 = 4;
 /// Input during a watched group counts for this many groups. It takes two to make a kernel crowded.
@@ -58,7 +61,7 @@ pub(crate) struct Spacing {
     last_peers: u64,
     /// Requests and entries since the last group, and in it.
     inputs: (u64, u64),
-    /// A moving mean over the batches that are sent.
+    /// Of the path alone. It is a moving mean over the batches that are sent.
     peer_round_trip_us: u64,
     /// A link has more than its batch could take, in either direction, and moves only one batch a group.
     has_backlog: bool,
@@ -134,7 +137,8 @@ impl Spacing {
     /// A batch is to be sent to a peer, whose link's shortest round trip is this.
     pub fn note_batch(&mut self, round_trip_us: Option<u64>) {
         self.peers += 1;
-        self.peer_round_trip_us = (self.peer_round_trip_us * 15 + round_trip_us.unwrap_or(0)) / 16;
+        let path_us = round_trip_us.unwrap_or(0).saturating_sub(THREADS_ROUND_TRIP_US);
+        self.peer_round_trip_us = (self.peer_round_trip_us * 15 + path_us) / 16;
     }
 
     /// A request or a peer's entries have come.
@@ -260,7 +264,8 @@ mod tests {
             };
             (gaps_with_us(&mut Spacing::new(false, None), SYNC_US, seal)[99] as f64 / 1000.0).round()
         };
-        assert_eq!([200, 2000, 8000].map(gap_ms), [1.0, 4.0, 7.0]);
+        // Busy kernels on one machine have measured the second.
+        assert_eq!([200, 2200, 4000, 8000].map(gap_ms), [1.0, 1.0, 4.0, 7.0]);
     }
 
     #[test]
