@@ -127,6 +127,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [idle-copies](idle-copies.md): What an idle copy wakes for.
 - [after-the-wide-run](after-the-wide-run.md): Outboxes that were not empty, leads that moved, and goodput in an overload.
 - [second-sync](second-sync.md): Why `main.toml` waits longer than 0.7.0 did.
+- [cheap-syncs](cheap-syncs.md): The floor of a settlement's durable steps, a single copy's two writes at once, and near peers that were taken for far ones.
 - [light-members](light-members.md): What copies say to each other at a small member.
 
 ## Clients and operators
