@@ -15,7 +15,8 @@ const EVICTED_AT_ONCE: usize = 16_384;
 const STEP_BYTES: u64 = 4 << 20;
 
 pub(crate) struct Standby {
-    recovery: Recovery,
+    /// It is about 50 KB, and a standby is moved several times at each step.
+    recovery: Box<Recovery>,
     reader: Reader,
     /// The last entry that has been replayed.
     pub(super) through: u64,
@@ -28,14 +29,18 @@ fn checkpoint_of(store: &Store) -> u64 {
 impl Standby {
     /// Replays the log towards `through`, which must be committed, going on from `last` if that is still of use.
     pub fn follow(last: Option<Self>, shared: &Shared, store: &Store, through: u64) -> Option<Self> {
-        let begin = || {
-            let (through, reader) = (checkpoint_of(store), store.recover().0);
-            let (runner, key) = (Runner::new(shared, true), shared.members().lasting_secret);
-            let recovery = begin_recovery(&shared.config, runner, &reader, key);
-            (checkpoint_of(store) == through).then_some(Self { recovery, reader, through })
-        };
+        let begin = || Self::begin(shared, store);
         let step = || last.or_else(begin)?.replay(store, through, STEP_BYTES)?.follow_checkpoints(store);
         unless_unreadable(step).ok()?
+    }
+
+    /// Inlined, its large stack frame would be probed page by page at every turn of the event loop.
+    #[inline(never)]
+    fn begin(shared: &Shared, store: &Store) -> Option<Self> {
+        let (through, reader) = (checkpoint_of(store), store.recover().0);
+        let (runner, key) = (Runner::new(shared, true), shared.members().lasting_secret);
+        let recovery = Box::new(begin_recovery(&shared.config, runner, &reader, key));
+        (checkpoint_of(store) == through).then_some(Self { recovery, reader, through })
     }
 
     fn follow_checkpoints(mut self, store: &Store) -> Option<Self> {
@@ -51,7 +56,7 @@ impl Standby {
     pub(super) fn finish(self, store: &Store) -> Option<(Recovery, Reader)> {
         self.replay(store, store.last().index, u64::MAX)?
             .follow_checkpoints(store)
-            .map(|done| (done.recovery, done.reader))
+            .map(|done| (*done.recovery, done.reader))
     }
 
     fn replay(mut self, store: &Store, through: u64, most_bytes: u64) -> Option<Self> {
