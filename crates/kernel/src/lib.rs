@@ -26,6 +26,7 @@ mod history;
 mod limits;
 pub mod load;
 mod mail;
+mod module_text;
 mod operate;
 mod peers;
 mod policy;

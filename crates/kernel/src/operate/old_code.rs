@@ -15,6 +15,7 @@ use super::{Operator, deploy::OLD_CODE, refuse};
 use crate::{
     admin::{AdminError, VatAlarm},
     history::Past,
+    module_text::has,
     state::{VatId, VatTables},
     step::ReadOnly,
     vats::Vats,
@@ -30,10 +31,6 @@ const ADVICE: &str = "The kernel started on a backup or a moved store, and this 
 pub(crate) const STOPPED_ADVICE: &str = "This vat is stopped until `vatkeep vat upgrade`, since it is one of the shipped vats \
     from before 0.7, or its code is from before 0.5 and the kernel has begun a new incarnation. What it had begun waits. Upgrade it, and \
     follow docs/reference/upgrading.md. To let any other code go on from the older state, give that command the module that it has.";
-
-pub(super) fn has(module: &[u8], text: &[u8]) -> bool {
-    memchr::memmem::find(module, text).is_some()
-}
 
 /// Whether it was built with an SDK that has no alarm for a restore.
 pub(super) fn is_old(module: &[u8]) -> bool {

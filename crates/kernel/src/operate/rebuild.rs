@@ -1,10 +1,8 @@
 //! Vats that carry an SDK from before 0.7, whose bugs only a new module can cure.
 
-use super::{
-    Operator,
-    old_code::{has, has_sdk_of_0_7},
-};
+use super::{Operator, old_code::has_sdk_of_0_7};
 use crate::{
+    module_text::has,
     state::{VatId, VatTables},
     step::ReadOnly,
     vats::{Vats, read_program_row},

@@ -6,7 +6,7 @@
 use smol_str::SmolStr;
 
 use super::Operator;
-use crate::{Lookup, state::ObjectId};
+use crate::{Lookup, module_text, state::ObjectId};
 
 /// What the SDK's `routine!` puts before `PAYMENTS | READS ;`.
 const MARK: &[u8] = b"vatkeep_routine:";
@@ -55,7 +55,7 @@ impl Routines {
 }
 
 pub(super) fn listed_in(module: &[u8]) -> &str {
-    let listed = memchr::memmem::find(module, MARK).and_then(|at| {
+    let listed = module_text::find(module, MARK).and_then(|at| {
         let rest = &module[at + MARK.len()..];
         str::from_utf8(&rest[..memchr::memchr(b';', rest)?]).ok()
     });

@@ -17,6 +17,6 @@ pub(super) fn first_after(format: u32, module: &[u8]) -> Option<&'static str> {
     // An import is two names, each after its length.
     later.find(|name| {
         let import = [&b"\x07vatkeep"[..], &[name.len() as u8], name.as_bytes()].concat();
-        memchr::memmem::find(module, &import).is_some()
+        crate::module_text::has(module, &import)
     })
 }

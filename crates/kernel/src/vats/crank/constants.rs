@@ -6,6 +6,7 @@ use vatkeep_abi::{CodeId, End};
 
 use super::{Cause, How, aside::Venue, interpreters};
 use crate::{
+    module_text,
     state::{CodeNo, Message, ReplyTo, VatId},
     vats::VatStep,
 };
@@ -23,7 +24,7 @@ impl VatStep<'_> {
         module: &[u8],
         args: &Message,
     ) -> Option<Message> {
-        let saves_constants = |interpreter| memchr::memmem::find(interpreter, EXPORT).is_some();
+        let saves_constants = |interpreter| module_text::has(interpreter, EXPORT);
         let (interpreter, _) = interpreters::parts(module).filter(|it| saves_constants(it.0))?;
         let old = self.stored_module(self.vats[vat].row.code)?;
         let (_, program) = interpreters::parts(&old).filter(|it| !saves_constants(it.0))?;

@@ -2,7 +2,7 @@
 //!
 //! It has a row among the modules, though nothing runs it alone. A program's row gives that row's number, and the rest of its bytes.
 
-use crate::state::CodeNo;
+use crate::{module_text, state::CodeNo};
 
 /// The length and name of the section that holds the program.
 const SECTION: &[u8] = b"\x0fvatkeep.program";
@@ -13,13 +13,13 @@ const CUT_BYTES: usize = 4096;
 
 /// What the module shares with others of its interpreter, and the rest.
 pub(super) fn split(module: &[u8]) -> Option<(&[u8], &[u8])> {
-    let before_section = memchr::memmem::find(module, SECTION)?.checked_sub(CUT_BYTES / 2)?;
+    let before_section = module_text::find(module, SECTION)?.checked_sub(CUT_BYTES / 2)?;
     Some(module.split_at(before_section / CUT_BYTES * CUT_BYTES))
 }
 
 /// Exactly the interpreter, and the section of the program, which ends the module.
 pub(super) fn parts(module: &[u8]) -> Option<(&[u8], &[u8])> {
-    let name = memchr::memmem::find(module, SECTION)?;
+    let name = module_text::find(module, SECTION)?;
     // The section's ID takes a byte, and its length one for every seven bits.
     let header_bytes = 2 + (module.len() - name).ilog2() as usize / 7;
     Some(module.split_at(name.checked_sub(header_bytes)?))
