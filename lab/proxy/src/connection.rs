@@ -7,7 +7,8 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
-use socket2::SockRef;
+use rustix::io::Errno;
+use socket2::{SockRef, Socket};
 
 use crate::{
     End,
@@ -18,7 +19,8 @@ use crate::{
 /// Everything here is indexed by side: 0 is the dialler, 1 the upstream. A pipe carries what its side sends.
 pub(crate) struct Connection {
     ends: [End; 2],
-    upstream: SocketAddr,
+    /// Until it is dialled.
+    upstream: Option<(Socket, SocketAddr)>,
     /// The upstream is not dialled while a cut would have lost the dialler's first packet.
     sides: Vec<Side>,
     pipes: [Pipe; 2],
@@ -37,12 +39,12 @@ pub(crate) enum Next {
 }
 
 impl Connection {
-    pub fn new(ends: [End; 2], upstream: SocketAddr, key: usize, rules: &mut Rules) -> Self {
+    pub fn new(ends: [End; 2], upstream: (Socket, SocketAddr), key: usize, rules: &mut Rules) -> Self {
         let pipes = [0, 1].map(|side| Pipe::new(rules.counter(ends[side], ends[1 - side]), Instant::now()));
         let sides = Vec::with_capacity(2);
         let mut connection = Self {
             ends,
-            upstream,
+            upstream: Some(upstream),
             sides,
             pipes,
             delivered: [false; 2],
@@ -63,6 +65,14 @@ impl Connection {
         )?;
         self.sides.push(Side { stream, readable: false, writable: false, hung_up: false });
         Ok(())
+    }
+
+    fn dial_upstream(&mut self, registry: &Registry) -> io::Result<()> {
+        let (socket, address) = self.upstream.take().expect("it is dialled once");
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(Errno::INPROGRESS.raw_os_error()) => Err(error),
+            _ => self.attach(TcpStream::from_std(socket.into()), registry),
+        }
     }
 
     pub fn has_any(&self, ends: &Ends) -> bool {
@@ -106,7 +116,7 @@ impl Connection {
             if self.pipes[0].verdict.silent {
                 return if self.pipes[0].has_ended() { Next::Close } else { self.next(now, false) };
             }
-            if TcpStream::connect(self.upstream).and_then(|stream| self.attach(stream, registry)).is_err() {
+            if self.dial_upstream(registry).is_err() {
                 return Next::Close;
             }
         }

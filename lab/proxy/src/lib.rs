@@ -8,6 +8,7 @@
 //! connection that outlives the cut carries on, as TCP's does. A change is in force when its call returns.
 
 mod connection;
+mod files;
 mod pipe;
 mod poller;
 mod rules;

@@ -2,14 +2,15 @@
 
 use std::{
     cmp::Reverse,
-    collections::BinaryHeap,
+    collections::{BinaryHeap, VecDeque},
+    io::ErrorKind,
     net::SocketAddr,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering},
         mpsc::{self, Receiver, Sender},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use mio::{
@@ -17,10 +18,12 @@ use mio::{
     net::{TcpListener, TcpStream},
 };
 use slab::Slab;
+use socket2::Socket;
 
 use crate::{
     End,
     connection::{Connection, Next},
+    files::Files,
     poller::{Poller, WAKE},
     rules::{Ends, Rules},
 };
@@ -29,6 +32,8 @@ use crate::{
 const FIRST_LISTENER: usize = 1 << 30;
 /// How many reads a connection gets before the others have a turn.
 const READS_IN_A_ROW: usize = 4;
+/// How soon a listener that was short of files is tried again.
+const FILES_GAP: Duration = Duration::from_millis(2);
 
 pub(crate) struct Route {
     pub listener: TcpListener,
@@ -39,7 +44,7 @@ pub(crate) struct Route {
 
 pub(crate) enum Order {
     Listen(Route),
-    Serve(TcpStream, [End; 2], SocketAddr),
+    Serve(TcpStream, [End; 2], (Socket, SocketAddr)),
     /// The rules have changed for these ends. Drop the sender once they are in force.
     Obey(Ends, Sender<()>),
     Stop,
@@ -91,6 +96,9 @@ pub(crate) struct Shard {
     poller: Poller,
     orders: Receiver<Order>,
     routes: Vec<Route>,
+    /// The routes whose listeners may have connections waiting, in their turns.
+    calling: VecDeque<usize>,
+    files: Files,
     connections: Slab<Connection>,
     /// May hold stale entries; the one that counts is [`Connection::timer`].
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
@@ -100,23 +108,40 @@ pub(crate) struct Shard {
 impl Shard {
     pub fn new(shared: Arc<Shared>, poller: Poller, orders: Receiver<Order>) -> Self {
         let (connections, timers) = (Slab::new(), BinaryHeap::new());
-        Self { shared, poller, orders, routes: Vec::new(), connections, timers, buffer: vec![0; 256 << 10] }
+        let (calling, files) = Default::default();
+        Self {
+            shared,
+            poller,
+            orders,
+            routes: Vec::new(),
+            calling,
+            files,
+            connections,
+            timers,
+            buffer: vec![0; 256 << 10],
+        }
     }
 
     pub fn run(mut self) {
         let mut events = Events::with_capacity(1024);
         while self.take_orders() {
             let deadline = self.timers.peek().map(|Reverse((due, _))| *due);
+            let retry = self.calling.front().map(|_| Instant::now() + FILES_GAP);
+            let deadline = deadline.into_iter().chain(retry).min();
             self.poller.wait(&mut events, deadline).expect("a poller can wait");
             for event in events.iter().filter(|event| event.token() != WAKE) {
                 let Token(key) = event.token();
                 if key >= FIRST_LISTENER {
-                    self.accept(key - FIRST_LISTENER);
+                    let route = key - FIRST_LISTENER;
+                    if !self.calling.contains(&route) {
+                        self.calling.push_back(route);
+                    }
                 } else if let Some(connection) = self.connections.get_mut(key / 2) {
                     connection.notice(event);
                     self.advance(key / 2);
                 }
             }
+            self.accept();
             self.fire_timers();
         }
     }
@@ -154,11 +179,23 @@ impl Shard {
         true
     }
 
-    fn accept(&self, route: usize) {
-        let route = &self.routes[route];
-        while let Ok((stream, source)) = route.listener.accept() {
-            let from = route.from.unwrap_or_else(|| End::dialling_from(source.ip()));
-            self.shared.order_any(Order::Serve(stream, [from, route.to], route.upstream));
+    /// A listener tells of its connections only once, so it keeps its turn until it has none.
+    fn accept(&mut self) {
+        while let Some(route) = self.calling.front().map(|number| &self.routes[*number])
+            && let Some(socket) = self.files.socket_for(route.upstream)
+        {
+            match route.listener.accept() {
+                Ok((stream, source)) => {
+                    let from = route.from.unwrap_or_else(|| End::dialling_from(source.ip()));
+                    self.shared.order_any(Order::Serve(stream, [from, route.to], (socket.0, route.upstream)));
+                    self.calling.rotate_left(1);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.files.unused = Some(socket);
+                    self.calling.pop_front();
+                }
+                Err(_) => return self.calling.rotate_left(1),
+            }
         }
     }
 
