@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use serde::{
     Deserialize, Serialize,
@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 use vatkeep_client::{Admin, Client, Ref};
-use vatkeep_kernel::admin::{Answer, Command, Paging, PeerInfo, Status};
+use vatkeep_kernel::admin::{Answer, Command, OutboxEntry, Paging, PeerInfo, Status};
 use vatkeep_rig::examples::{self, Balance, Recovery, Summary, for_each_row, read};
 
 use super::{
@@ -32,6 +32,7 @@ use crate::{
 
 /// A kernel is quiet once it has nothing to do and no count has changed for this long.
 const STILL: Duration = Duration::from_millis(150);
+const MARKER_LOOKS: u32 = 30;
 pub const DRAINED: &str = "drained";
 const TABLES: &str = "tables";
 const AUDIT: &str = "audit";
@@ -342,15 +343,33 @@ async fn unrecovered(site: &Site, client: &Client, party: Ref) -> Result<Option<
     Ok((!recovery.is_over()).then(|| format!("{recovery:?}")))
 }
 
-/// The entries in an outbox, but for the cycle collector's probes, which pass through at any time.
 async fn owed(admin: &Admin, info: &PeerInfo) -> Result<u64> {
-    if info.outbox_entries == 0 {
-        return Ok(0);
+    if !(1..=1000).contains(&info.outbox_entries) {
+        return Ok(info.outbox_entries);
     }
-    let command = Command::Outbox { peer: info.id, paging: Paging { from: 0, limit: 1000 } };
-    let Answer::Outbox(page) = admin.kernel(command).await? else { bail!("the outbox was not listed") };
-    let others = page.rows.iter().filter(|entry| entry.kind != "trace").count() as u64;
-    Ok(if page.next.is_some() { info.outbox_entries } else { others })
+    let list = || async {
+        let command = Command::Outbox { peer: info.id, paging: Paging { from: 0, limit: 1000 } };
+        let Answer::Outbox(page) = admin.kernel(command).await? else { bail!("the outbox was not listed") };
+        ensure!(page.next.is_none(), "an outbox has {} entries", info.outbox_entries);
+        Ok(page.rows)
+    };
+    left_behind(list).await
+}
+
+/// How many entries an outbox should not have at rest. The cycle collector's probes pass through at any time. So do the markers
+/// that each link begins with, since a link may be made again at any time. Those count only if they stay.
+async fn left_behind<F: Future<Output = Result<Vec<OutboxEntry>>>>(list: impl Fn() -> F) -> Result<u64> {
+    let mut left = list().await?;
+    left.retain(|entry| entry.kind != "trace");
+    for _ in 0..MARKER_LOOKS {
+        if left.is_empty() || left.iter().any(|entry| entry.kind != "reconcile") {
+            break;
+        }
+        sleep(STILL).await;
+        let now = list().await?;
+        left.retain(|entry| now.contains(entry));
+    }
+    Ok(left.len() as u64)
 }
 
 async fn list_tables(site: &Site, kernel: usize, admin: Admin) -> Result<Tables> {
@@ -368,4 +387,31 @@ async fn list_tables(site: &Site, kernel: usize, admin: Admin) -> Result<Tables>
     }
     tables.peers.retain(|table| table.imports + table.exports + table.outbox > 0);
     Ok(tables)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Of an outbox that has one entry for so many listings.
+    async fn count(kind: &str, listings: u32) -> u64 {
+        let (entry, left) =
+            (OutboxEntry { number: 7, kind: kind.into(), method: None, bytes: 25 }, Cell::new(listings));
+        let list = || {
+            let is_there = left.replace(left.get().saturating_sub(1)) > 0;
+            std::future::ready(Ok(Vec::from_iter(is_there.then(|| entry.clone()))))
+        };
+        left_behind(list).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_links_marker_counts_only_if_it_stays_and_any_other_entry_at_once() {
+        assert_eq!(count("reconcile", 2).await, 0);
+        assert_eq!(count("reconcile", u32::MAX).await, 1);
+        for kind in ["call", "resolution", "drop", "finish"] {
+            assert_eq!(count(kind, 1).await, 1);
+        }
+    }
 }
