@@ -70,6 +70,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [congestion](congestion.md): A connection uses Reno until it loses a packet, and then BBR.
 - [negotiation](negotiation.md): Peers agree on the protocol's version by ALPN.
 - [dial-storms](dial-storms.md): Dials are paced after a failover with 1,000 peers.
+- [starting-together](starting-together.md): A pair greets once, and a muster has only a few dials open.
 - [backlog](backlog.md): Six million calls wait behind a cut as ordinary rows.
 - [storm](storm.md): A hub compares 12 million references with 300 returning peers.
 - [unproven-claims](unproven-claims.md): Three answers that rested on what a kernel could not know.

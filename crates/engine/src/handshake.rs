@@ -51,7 +51,8 @@ impl Engine {
                 let only_asks = self.kernel.want(peer) == Want::Nothing
                     && self.kernel.history().is_running()
                     && !self.appeals_to(peer);
-                let ours = self.greet(conn, peer, link.base_window_bytes(), only_asks);
+                let window_bytes = if only_asks { 0 } else { link.base_window_bytes() };
+                let ours = self.greet(conn, peer, window_bytes, only_asks);
                 if only_asks { Stage::Asked } else { Stage::Dialled(ours) }
             }
         };
@@ -78,7 +79,10 @@ impl Engine {
     }
 
     pub fn dial_failed(&mut self, peer: KernelId, why: String) {
-        self.muster.iter_mut().for_each(|muster| muster.note_dial(peer, false));
+        if let Some(muster) = &mut self.muster {
+            muster.note_dial(peer, false);
+            muster.note_end(self.now_us, peer, false);
+        }
         let state = self.peers.entry(peer).or_default();
         if state.live.is_none() && state.dialled.is_none() {
             state.last_error = Some(why);
@@ -95,6 +99,10 @@ impl Engine {
                 self.actions.push_back(Action::GaveUp(due.peer));
             }
         }
+        while let Some(member) = self.next_to_ask() {
+            self.counters.dials += 1;
+            self.actions.push_back(Action::Dial(member));
+        }
     }
 
     fn greet(&mut self, conn: ConnId, peer: KernelId, window_bytes: u64, only_asks: bool) -> Hello {
@@ -110,6 +118,9 @@ impl Engine {
 
     pub(crate) fn take_greeting(&mut self, conn: ConnId, theirs: Greeting) -> Result<(), Closing> {
         let Session { peer, stage, .. } = self.sessions[&conn];
+        if let (Some(muster), Stage::Asked | Stage::Dialled(_)) = (&mut self.muster, stage) {
+            muster.note_end(self.now_us, peer, true);
+        }
         if !matches!(stage, Stage::Asked)
             && let Err(why) = self.check_reservation(conn, &theirs)
         {
@@ -123,7 +134,7 @@ impl Engine {
             Stage::Dialled(ours) => ours,
             Stage::Asked => {
                 let verdict = self.kernel_mut().judge_hello(peer, theirs.hello);
-                self.note_answer(peer, theirs.hello, verdict.map(drop))?;
+                self.note_answer(peer, &theirs, verdict.map(drop))?;
                 return Err(Closing::Mustered);
             }
             _ if self.loses(peer, &theirs) => {
@@ -134,7 +145,7 @@ impl Engine {
             _ => self.greet(conn, peer, self.sessions[&conn].link.base_window_bytes(), false),
         };
         let verdict = self.kernel_mut().connect(peer, ours, theirs.hello);
-        self.note_answer(peer, theirs.hello, verdict)?;
+        self.note_answer(peer, &theirs, verdict)?;
 
         let state = self.peers.get_mut(&peer).expect("made by `opened`");
         let replaced = [state.live.replace(conn), state.dialled.take().filter(|&dialled| dialled != conn)];
@@ -152,15 +163,15 @@ impl Engine {
         Ok(())
     }
 
-    /// A store that only probes, or whose incarnation has ended, does not speak for its member.
+    /// A store that is fenced or unconfirmed, or whose incarnation has ended, does not speak for its member.
     fn note_answer(
         &mut self,
         peer: KernelId,
-        theirs: Hello,
+        theirs: &Greeting,
         verdict: Result<(), LinkError>,
     ) -> Result<(), Closing> {
         if let Some(muster) = &mut self.muster
-            && !theirs.probe
+            && (!theirs.hello.probe || theirs.only_asks())
             && !matches!(verdict, Err(LinkError::EndedIncarnation { .. }))
         {
             muster.strike_off(peer);

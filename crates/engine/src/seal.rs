@@ -25,6 +25,7 @@ impl Engine {
     pub fn seal(&mut self) -> Option<&mut Record> {
         let budget_bytes = self.reading_budget_bytes();
         self.sealed_us = self.now_us;
+        self.gather_hellos();
         let sealed = self.kernel.seal();
         self.committer.spacing.traffic = self.kernel.client_traffic();
         let is_read = |output: &Output| matches!(output, Output::Reply(..));

@@ -149,8 +149,11 @@ impl Engine {
                 }
                 Err(violation) => Err(Closing::Violation(violation)),
             };
-            if let Err(why) = taken {
-                self.refuse(conn, why);
+            match taken {
+                Ok(()) => {}
+                // The peer has hung up already.
+                Err(why @ Closing::Mustered) => self.close(conn, why),
+                Err(why) => self.refuse(conn, why),
             }
         }
         self.is_ready = true;
@@ -236,6 +239,7 @@ impl Engine {
         }
         if was_dialled {
             self.kernel.set_dialled(peer, false);
+            self.muster.iter_mut().for_each(|muster| muster.note_end(self.now_us, peer, false));
             self.is_ready = true;
         }
         if was_live || was_dialled {
@@ -292,7 +296,7 @@ impl Engine {
     /// Returns the peer's live connection.
     pub(crate) fn read_want(&mut self, peer: KernelId) -> Option<ConnId> {
         let want = if self.roster.contains(&peer) { self.kernel.want(peer) } else { Want::Nothing };
-        let want = if self.musters(peer) { want.max(Want::Table) } else { want };
+        let want = if self.musters_by_link(peer) { want.max(Want::Table) } else { want };
         let state = self.peers.entry(peer).or_default();
         let (live, is_watched) = (state.live, self.kernel.is_watching(peer));
         if std::mem::replace(&mut state.is_watched, is_watched) != is_watched {

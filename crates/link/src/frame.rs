@@ -29,6 +29,14 @@ pub struct Greeting {
     pub window_bytes: u64,
 }
 
+impl Greeting {
+    /// A probe that offers no window is from a store that runs, and merely has no use for a link. Other probes are from stores
+    /// that are fenced or unconfirmed, or from 0.7 and earlier.
+    pub fn only_asks(&self) -> bool {
+        self.hello.probe && self.window_bytes == 0
+    }
+}
+
 /// Credit is counted in bytes of [`Batch::entries`], from the start of the connection.
 #[derive(Clone, PartialEq, Eq, Debug, Serialize, Deserialize)]
 pub enum Frame {

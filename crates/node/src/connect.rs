@@ -1,10 +1,11 @@
 //! Making authenticated connections. Handshakes run on the side thread, so a storm of them, or a stranger, never
-//! holds up cranks; the socket is registered with the thread that will use it.
+//! holds up cranks, or wakes the kernel. The socket then moves to the thread that will use it.
 
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    pin::pin,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
@@ -24,9 +25,10 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use vatkeep_wire::{KernelId, Protocol};
 
-use crate::{Members, Names, PublicKey, names::Found, roster::CHARTER_ALPN_NAME};
+use crate::{Members, Names, PublicKey, names::Found, pipe::move_stream, roster::CHARTER_ALPN_NAME};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+const NEAR: Duration = Duration::from_millis(40);
 /// rustls alone would read 4 KiB a system call.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 128 << 10;
@@ -75,6 +77,8 @@ pub(crate) struct Manner {
     pub refused_at: Vec<SocketAddr>,
     /// Held for each address that has taken the TCP connection and has yet to finish TLS.
     pub taken: Weak<()>,
+    /// Called if none has taken it as soon as a near machine would.
+    pub if_untaken: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 /// What a handshake needs.
@@ -132,7 +136,7 @@ impl Connector {
 
     async fn dial_address(
         &self,
-        Manner { is_offer, is_for_charter, taken, .. }: Manner,
+        Manner { is_offer, is_for_charter, taken, if_untaken, .. }: Manner,
         member: KernelId,
         target: SocketAddr,
     ) -> io::Result<Connection> {
@@ -140,13 +144,20 @@ impl Connector {
         if let Some(ip) = self.dial_from.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
             socket.bind(SocketAddr::new(ip, 0))?;
         }
-        let connected = socket.connect(target).await?;
+        let mut connecting = pin!(socket.connect(target));
+        let connected = match timeout(NEAR, &mut connecting).await {
+            Ok(connected) => connected?,
+            Err(_) => {
+                if_untaken.filter(|_| taken.strong_count() <= 1).inspect(|tell| tell());
+                connecting.await?
+            }
+        };
         let _taken = taken.upgrade();
         let unused_name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
         let config = if is_offer { &self.members.offering } else { &self.members.client };
         let connector =
             TlsConnector::from(if is_for_charter { &self.members.for_charter } else { config }.clone());
-        let mut stream = connector.connect(unused_name, self.adopt(connected)?).await?;
+        let mut stream = connector.connect(unused_name, prepare(connected)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         let mut connection = self.identify(stream.into(), is_for_charter.then_some(member))?;
         if connection.member != member {
@@ -160,7 +171,7 @@ impl Connector {
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
         let acceptor = TlsAcceptor::from(self.members.server.clone());
-        let mut stream = self.in_time(acceptor.accept(self.adopt(socket)?)).await?;
+        let mut stream = self.in_time(acceptor.accept(prepare(socket)?)).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         self.identify(stream.into(), None)
     }
@@ -171,17 +182,7 @@ impl Connector {
         timeout(patience, step).await.unwrap_or_else(|_| Err(ErrorKind::TimedOut.into()))
     }
 
-    fn adopt(&self, socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-        socket.set_nodelay(true)?;
-        sockopt::set_socket_keepalive(&socket, true)?;
-        sockopt::set_tcp_keepidle(&socket, KEEPALIVE_GAP)?;
-        sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_GAP)?;
-        let socket = socket.into_std()?;
-        let _home = self.home.enter();
-        Ok(BufReader::with_capacity(READ_BUFFER_BYTES, TcpStream::from_std(socket)?))
-    }
-
-    fn identify(&self, stream: Stream, supposed: Option<KernelId>) -> io::Result<Connection> {
+    fn identify(&self, mut stream: Stream, supposed: Option<KernelId>) -> io::Result<Connection> {
         let key = stream.get_ref().1.peer_certificates().and_then(|keys| PublicKey::from_spki(keys.first()?));
         let is_for_charter = stream.get_ref().1.alpn_protocol() == Some(CHARTER_ALPN_NAME);
         let owner = |key| {
@@ -196,6 +197,7 @@ impl Connector {
         };
         let (protocol, is_offer) = agreed.ok_or_else(|| io::Error::other(NO_SUCH_PROTOCOL))?;
         let address = stream.get_ref().0.get_ref().peer_addr()?;
+        move_stream(&mut stream, &self.home)?;
         Ok(Connection { member, key, protocol, is_offer, address, relay: None, stream: Box::new(stream) })
     }
 
@@ -226,6 +228,14 @@ impl Connector {
         failures.dedup();
         last_resort.ok_or(failures)
     }
+}
+
+fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_GAP)?;
+    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_GAP)?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
 }
 
 /// With `SO_REUSEADDR` on dialled sockets too, none of them can keep a restarting kernel from its port.

@@ -61,6 +61,7 @@ pub(crate) enum KernelInput {
     /// The member has taken up our offer.
     OfferTaken(Connection),
     Dialled(KernelId, Result<Connection, String>),
+    DialIsUntaken(KernelId),
     /// A deploy or upgrade whose module has been compiled, or found wrong, for this tenure's kernel.
     Compiled {
         tenure: u64,

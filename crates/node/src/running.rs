@@ -143,6 +143,7 @@ impl Running {
             }
             KernelInput::OfferDue(peer) => self.sockets.offer(engine, peer),
             KernelInput::ProbeDue(peer) => self.sockets.probe(engine, peer),
+            KernelInput::DialIsUntaken(peer) => engine.dial_is_untaken(peer),
             KernelInput::Dialled(_, Ok(connection)) => self.sockets.adopt(engine, connection, Side::Dialled),
             KernelInput::Dialled(peer, Err(why)) => self.sockets.dial_failed(engine, peer, why),
             KernelInput::Compiled { tenure, .. } | KernelInput::ErrandDone { tenure, .. }
@@ -349,7 +350,7 @@ impl Running {
                 }
                 Action::Write(conn) => self.sockets.queue(&mut self.engine, conn),
                 Action::Doubt(conn) => self.sockets.doubt(&mut self.engine, conn),
-                Action::Dial(peer) => self.sockets.dial(peer),
+                Action::Dial(peer) => self.sockets.dial(&self.engine, peer),
                 Action::Connected(conn, peer) => self.sockets.connected(conn, peer),
                 Action::Close { conn, peer, why, last_bytes } => {
                     self.sockets.close(&self.engine, conn, peer, &why, last_bytes)

@@ -105,8 +105,11 @@ impl Sockets {
         }
     }
 
-    pub fn dial(&mut self, peer: KernelId) {
-        self.summons.note_dial(&self.shared, peer);
+    pub fn dial(&mut self, engine: &Engine, peer: KernelId) {
+        // A muster has stopped waiting by the time that the followers would be sent.
+        if engine.wants(peer) {
+            self.summons.note_dial(&self.shared, peer);
+        }
         let Attempts { tasks: attempts, taken, newest } = self.attempts.entry(peer).or_default();
         if Arc::strong_count(taken) > 1 && newest.is_some_and(|began| began.elapsed() < TAKEN_PATIENCE) {
             return;
@@ -117,7 +120,9 @@ impl Sockets {
             attempts.swap_remove(1).abort();
         }
         let refused_at = self.refused_at.get(&peer).cloned().unwrap_or_default();
-        let manner = Manner { refused_at, taken: Arc::downgrade(taken), ..Manner::default() };
+        let mailbox = engine.musters(peer).then(|| self.shared.mailbox.clone());
+        let if_untaken = mailbox.map(|it| Arc::new(move || it.tell(KernelInput::DialIsUntaken(peer))) as _);
+        let manner = Manner { refused_at, taken: Arc::downgrade(taken), if_untaken, ..Manner::default() };
         attempts.push(spawn_dial(&self.shared, peer, manner, move |dialled| {
             Some(KernelInput::Dialled(peer, dialled))
         }));
@@ -130,9 +135,10 @@ impl Sockets {
         }
     }
 
-    /// The engine itself dials a member that it wants.
+    /// The engine itself dials a member that it wants or musters.
     pub fn probe(&self, engine: &Engine, peer: KernelId) {
-        if engine.could_link_to(peer) && !engine.wants(peer) && engine.kernel().history().is_running() {
+        let is_dialled = engine.wants(peer) || engine.musters(peer);
+        if engine.could_link_to(peer) && !is_dialled && engine.kernel().history().is_running() {
             spawn_dial(&self.shared, peer, Manner::default(), move |dialled| {
                 dialled.is_ok().then(|| KernelInput::Dialled(peer, dialled))
             });
@@ -141,7 +147,7 @@ impl Sockets {
 
     /// A peer's offer stands in for a dial of ours.
     pub fn consider(&mut self, engine: &mut Engine, offer: Connection) {
-        if engine.wants(offer.member) {
+        if engine.wants(offer.member) || engine.musters(offer.member) {
             self.adopt(engine, offer, Side::Dialled);
         }
     }
@@ -192,12 +198,16 @@ impl Sockets {
     pub fn connected(&mut self, conn: ConnId, peer: KernelId) {
         self.open.get_mut(&conn).into_iter().for_each(|socket| socket.has_been_live = true);
         self.summons.note_reached(peer);
-        self.attempts.remove(&peer);
+        self.forget_dials(peer);
         self.offers.remove(&peer);
-        self.refused_at.remove(&peer);
         if self.troubles.remove(&peer).is_some() {
             tracing::info!("the link to {} is up", self.shared.members().describe(peer));
         }
+    }
+
+    fn forget_dials(&mut self, peer: KernelId) {
+        self.attempts.remove(&peer);
+        self.refused_at.remove(&peer);
     }
 
     pub fn close_withdrawn(&mut self, engine: &mut Engine) {
@@ -273,6 +283,9 @@ impl Sockets {
         // The peer may have given the link to our successor.
         if has_been_live {
             self.probe(engine, peer);
+        }
+        if *why == Closing::Mustered && !engine.wants(peer) && !engine.musters(peer) {
+            self.forget_dials(peer);
         }
         if let Some(address) =
             dialled.filter(|_| self.attempts.contains_key(&peer) && *why != Closing::Replaced)

@@ -134,7 +134,8 @@ impl Site {
                 .into_iter()
                 .map(|slot| (slot, Mutex::new(SlotFaults::new(workload, slot))))
                 .collect(),
-            proxy: Proxy::start(threads)?,
+            // Members that start together make a connection for every pair.
+            proxy: Proxy::start(threads.max(std::thread::available_parallelism()?.get() / 4))?,
             workload: workload.clone(),
             ids: Ids { seed: workload.seed },
             programs: options.programs.clone(),

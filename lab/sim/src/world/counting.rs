@@ -34,6 +34,7 @@ impl Leader {
             ("cycle traces cancelled", kernel.cycle_traces_cancelled),
             ("promise cycles", kernel.promise_cycles),
             ("handshakes", links.handshakes),
+            ("dials", links.dials),
             ("dials crossed", links.dials_crossed),
             ("silent links", links.silent_links),
             ("give-ups", links.give_ups),

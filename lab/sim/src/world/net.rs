@@ -76,7 +76,11 @@ impl World {
             .filter(|&to| self.machines[to].kernel == peer)
             .filter(reachable)
             .collect();
-        if candidates.is_empty() || self.machines[from].is_paused {
+        if self.machines[from].is_paused {
+            return;
+        }
+        if candidates.is_empty() {
+            self.with_engine(from, |engine| engine.dial_is_untaken(kernel_id(peer)));
             return;
         }
         let (dialler, protocol) = (kernel_id(self.machines[from].kernel), vatkeep_wire::Protocol::NEWEST);

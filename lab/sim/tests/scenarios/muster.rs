@@ -105,3 +105,26 @@ fn a_start_waits_a_second_for_silent_members_and_not_at_all_if_none_is() {
         assert!(world.peer(home.kernel, 2).is_none() && world.peer(2, home.kernel).is_none());
     }
 }
+
+#[test]
+fn members_that_start_together_greet_once_and_an_old_disk_among_them_is_fenced() {
+    const MEMBERS: usize = 100;
+    for seed in 0..3 {
+        let (mut world, vats) = World::of::<MEMBERS>(seed);
+        let mut random = fastrand::Rng::with_seed(seed);
+        vats.iter().for_each(|vat| world.order_retirement(vat.kernel, world.rogue()));
+        let [home, witness] = random.choose_multiple(vats, 2)[..] else { unreachable!() };
+        let old = image_before_a_call(&mut world, home, witness);
+        world.run_for_ms(1000);
+        vats.iter().for_each(|vat| world.lose_power(vat.kernel));
+        world.restore(home.kernel, &old, Restore::Unnoticed);
+
+        let before = world.counters().get("dials");
+        vats.iter().for_each(|vat| world.start(vat.kernel));
+        assert!(is_refused(&mut world, home) && world.is_fenced(home.kernel), "seed {seed}");
+        world.run_for_ms(150);
+
+        let (dials, pairs) = (world.counters().get("dials") - before, MEMBERS * (MEMBERS - 1) / 2);
+        assert!(dials < pairs as u64 * 3 / 2, "seed {seed}: {dials} dials for {pairs} pairs");
+    }
+}

@@ -1,0 +1,105 @@
+//! Hundreds of members that start within a second, and whose greetings all wait for the same processors.
+
+use super::*;
+
+const MEMBERS: u64 = 300;
+const STEP_US: u64 = 1000;
+
+fn id(number: u64) -> KernelId {
+    KernelId(number.to_be_bytes())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Starts { at_us: u64 },
+    Refuses,
+    IsCutOff,
+    IsPaused,
+}
+
+#[derive(Default)]
+struct Tally {
+    dials: u64,
+    most_open: usize,
+    /// Each dialler and the member that it dialled, and each that was greeted and who asked it.
+    covered: BTreeSet<(u64, u64)>,
+    end_us: u64,
+}
+
+/// Runs until all have dialled or heard everyone.
+fn run(fates: &[Fate], greetings_per_step: usize) -> Tally {
+    let others = |us| (0..MEMBERS).filter(|it| *it != us).map(id).collect();
+    let mut all = Vec::from_iter((0..MEMBERS).map(|us| Asking::new(id(us), others(us))));
+    let (mut open, mut tally) = (VecDeque::<(u64, u64)>::new(), Tally::default());
+    for now_us in (0..).map(|step| step * STEP_US) {
+        let is_up = |member: u64| matches!(fates[member as usize], Fate::Starts { at_us } if at_us <= now_us);
+        for (from, asking) in (0..).zip(&mut all).filter(|(from, _)| is_up(*from)) {
+            while !asking.has_dialled_all()
+                && let Some(member) = asking.next_due(now_us, |_| false)
+            {
+                let to = u64::from_be_bytes(member.0);
+                assert!(tally.covered.insert((from, to)), "{from} dialled {to} needlessly");
+                tally.dials += 1;
+                match fates[to as usize] {
+                    _ if is_up(to) => open.push_back((from, to)),
+                    Fate::Starts { .. } | Fate::Refuses => asking.note_failure(now_us, member),
+                    Fate::IsCutOff => asking.note_untaken(member),
+                    Fate::IsPaused => {}
+                }
+            }
+        }
+        tally.most_open = tally.most_open.max(open.len());
+        for (from, to) in open.drain(..greetings_per_step.min(open.len())) {
+            all[from as usize].note_answer(now_us, id(to));
+            all[from as usize].strike_off(id(to));
+            all[to as usize].strike_off(id(from));
+            tally.covered.insert((to, from));
+        }
+        let is_done =
+            |(fate, it): (&Fate, &Asking)| !matches!(fate, Fate::Starts { .. }) || it.has_dialled_all();
+        if open.is_empty() && fates.iter().zip(&all).all(is_done) {
+            return Tally { end_us: now_us, ..tally };
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn every_pair_greets_about_once_and_few_dials_are_open_however_slow_the_processors() {
+    for seed in 0..12 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (greetings_per_step, absent) = (random.usize(3..40), random.u64(..12));
+        let fates = Vec::from_iter((0..MEMBERS).map(|_| match random.u64(..MEMBERS) < absent {
+            true => random.choice([Fate::Refuses, Fate::IsCutOff, Fate::IsPaused]).unwrap(),
+            false => Fate::Starts { at_us: random.u64(..1_000_000) },
+        }));
+
+        let tally = run(&fates, greetings_per_step);
+
+        let started = fates.iter().filter(|it| matches!(it, Fate::Starts { .. })).count();
+        let from_started =
+            tally.covered.iter().filter(|it| matches!(fates[it.0 as usize], Fate::Starts { .. }));
+        assert_eq!(from_started.count(), started * (MEMBERS as usize - 1), "seed {seed}");
+        let pairs = MEMBERS * (MEMBERS - 1) / 2;
+        assert!(tally.dials < pairs * 5 / 4, "seed {seed}: {} dials for {pairs} pairs", tally.dials);
+        assert!(
+            tally.most_open <= 2 * PLACES as usize * started,
+            "seed {seed}: {} were open",
+            tally.most_open
+        );
+        let work_us = pairs * STEP_US / greetings_per_step as u64;
+        assert!(tally.end_us < work_us * 5 / 4 + 2_000_000, "seed {seed}: it took {} µs", tally.end_us);
+    }
+}
+
+#[test]
+fn a_member_that_starts_alone_is_soon_through_those_that_are_away() {
+    for (fate, most_ms) in [(Fate::IsCutOff, 0), (Fate::Refuses, 1300)] {
+        let mut fates = vec![fate; MEMBERS as usize];
+        fates[0] = Fate::Starts { at_us: 0 };
+
+        let tally = run(&fates, 1);
+
+        assert!(tally.dials == MEMBERS - 1 && tally.end_us <= most_ms * 1000, "{} µs", tally.end_us);
+    }
+}

@@ -1,0 +1,49 @@
+# Members that start together
+
+## The problem
+
+In `all-restart.toml` 600 members crash at once, and each [musters](../docs/reference/protocol.md#the-muster). They opened 1.5 million connections, with 890,000 sockets at one time, and committed nothing for 15 to 20 s.
+Of 359,400 first dials, 354,000 timed out. So those musters ended by giving up, and would have fenced little.
+
+## The floor
+
+A disk that has gone back cannot know which member saw more, so each pair must exchange hellos: 179,700 handshakes. By `perf`, with 200 members, one takes about 1.1 ms of CPU:
+
+| | ms |
+|---|---|
+| X25519 and Ed25519, at both ends | 0.40 |
+| The rest of the handshakes' threads | 0.25 |
+| The kernels' threads | 0.30 |
+| The lab's proxy | 0.17 |
+
+That is 200 s among 600, or over 6 s of 32 cores. Their boots take about 40 s more.
+
+## What was built
+
+- **A question counts as an answer.** The asker's hello was marked as a probe, like that of a fenced store, and so could not speak for its member. It now also offers no window, which earlier releases ignore. No frame has changed.
+- **Each goes round the IDs from its own.** The far half have then asked before their turn comes, so no rule is needed for who dials.
+- **At most 16 first dials are open,** and fewer while greetings queue. No member is dialled twice until all have been once, and followers are not sent for one that is only asked.
+- **Failures close together put the rest off,** since a member that has yet to start will ask us. Without that, starts that are 2 s apart would cost two dials a pair.
+- **With copies, the hellos of 50 ms share one record.** Each waited for a round among the copies, at both ends.
+- **A handshake no longer wakes the kernel's thread.** Its socket moves there once it is over.
+
+## What failed
+
+**Going slowly only while other members are seen to ask.** That kept a lone start as quick as before, however far or silent its members were. But the sign needs greetings to get through.
+When the proxy was short of CPU none did, every member took the rest for silent, and 490,000 sockets were open again. So few places are the default, and only a connection that no machine has taken gives up its place early.
+Even that stops once such a dial is answered, since an overloaded network looks far.
+
+These were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| End the muster 10 s after the start, as before | It would end with members unasked, whenever processors are short. |
+| The lower ID dials | A lone start would wait for members that have no reason to dial. |
+| Members pass on what they have heard | The handshakes would grow only with the members. But a kernel would trust third parties, or need signed hellos, and earlier releases would take no part. |
+| A hello with no TLS | It needs cryptography of our own. |
+
+## What it costs
+
+- **A muster now waits for its handshakes.** With a third of the cores, 600 members take three times as long. Before, they gave up.
+- **A lone start among 600** has to get through them. By reckoning, that adds up to 2 s if all are silent or refuse, and 3 s if all are 150 ms away.
+- **Members that take the connection and say nothing,** as paused ones do, hold places for up to 3 s each. A few cost nothing, but if all 600 did so, a start would take two minutes. The lab's proxy makes a cut look like that.
