@@ -87,5 +87,20 @@ pub(crate) fn pack(value: &(impl serde::Serialize + ?Sized)) -> Bytes {
 }
 
 pub(crate) fn unpack<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> T {
-    postcard::from_bytes(bytes).expect("this vat packed it")
+    unpack_first(bytes).0
+}
+
+/// Also returns the bytes that follow it.
+pub(crate) fn unpack_first<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> (T, &'a [u8]) {
+    postcard::take_from_bytes(bytes).expect("this vat packed it")
+}
+
+/// One item of a list. Those before it are read as `Passed`, which has the same form.
+pub(crate) fn unpack_nth<'a, Passed: serde::Deserialize<'a>, T: serde::Deserialize<'a>>(
+    list: &'a [u8],
+    nth: usize,
+) -> T {
+    let (count, items) = unpack_first::<usize>(list);
+    assert!(nth < count, "the list has that item");
+    unpack((0..nth).fold(items, |rest, _| unpack_first::<Passed>(rest).1))
 }

@@ -23,7 +23,7 @@ use super::{
 use crate::{
     SLICE_ROWS,
     messages::{Outcome, Side, Status},
-    parts::{MOST_LISTED, pack, unpack},
+    parts::{MOST_LISTED, pack, unpack, unpack_first, unpack_nth},
     silent,
 };
 
@@ -37,26 +37,31 @@ pub(super) struct Terms<'a> {
     pub slips: Vec<Slip<'a>>,
 }
 
-impl Terms<'_> {
-    /// Whether their trip should have ended.
-    fn is_overdue(&self) -> bool {
-        Moment(self.until) + SETTLING < Moment::now()
-    }
+/// The `until` of packed [`Terms`], and their slips.
+fn split_terms(terms: &[u8]) -> (Moment, &[u8]) {
+    let ((_, _, until), slips) = unpack_first::<(&[u8], u64, u64)>(terms);
+    (Moment(until), slips)
 }
 
-/// An order.
+/// Whether the trip of a lot that may leave until then should have ended.
+fn is_overdue(until: Moment) -> bool {
+    until + SETTLING < Moment::now()
+}
+
+/// An order. One that is only passed over has bytes for its texts, which need no check.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Slip<'a> {
+#[serde(bound(deserialize = "&'a Text: Deserialize<'de>"))]
+pub(super) struct Slip<'a, Text: ?Sized = str> {
     /// Its call's place in its batch.
     pub seat: u8,
-    pub id: &'a str,
+    pub id: &'a Text,
     pub account: u64,
     /// As it was given, with its bank.
-    pub alias: Option<&'a str>,
-    pub ledger: &'a str,
+    pub alias: Option<&'a Text>,
+    pub ledger: &'a Text,
     pub amount: i64,
-    pub reference: Option<&'a str>,
-    pub name: Option<&'a str>,
+    pub reference: Option<&'a Text>,
+    pub name: Option<&'a Text>,
     pub may_wait: bool,
     pub deadline: Option<Time>,
 }
@@ -225,8 +230,11 @@ impl Lots {
     }
 
     pub fn open<'a>(&self, number: u64, terms: &'a [u8]) -> Lot<'a> {
-        let progress = self.progress.shared(&number).expect("a lot has both rows");
-        Lot { number, terms: unpack(terms), progress: unpack(&progress) }
+        Lot { number, terms: unpack(terms), progress: unpack(&self.progress(number)) }
+    }
+
+    fn progress(&self, lot: u64) -> Rc<Bytes> {
+        self.progress.shared(&lot).expect("a lot has both rows")
     }
 
     pub fn keep(&mut self, Lot { number, progress, .. }: &Lot<'_>) {
@@ -256,7 +264,7 @@ impl Lots {
     pub fn end_overdue_sendings(&mut self) -> bool {
         let is_overdue = |number: &u64| {
             let terms = self.terms.shared(&(number / MOST_LISTED as u64));
-            terms.is_none_or(|it| unpack::<Terms<'_>>(&it).is_overdue())
+            terms.is_none_or(|it| is_overdue(split_terms(&it).0))
         };
         let overdue = self.sendings.iter().take_while(|it| is_overdue(&it.0));
         let overdue = Vec::from_iter(overdue.take(SLICE_ROWS).sliced());
@@ -283,11 +291,13 @@ impl Lots {
         Some((number / MOST_LISTED as u64, (number % MOST_LISTED as u64) as usize))
     }
 
-    fn look<T>(&self, key: &OrderKey, see: impl FnOnce(&Terms<'_>, &Slip<'_>, &Progress) -> T) -> Option<T> {
+    /// Unpacks no other order of its lot. It also gives until when they may leave.
+    fn look<T>(&self, key: &OrderKey, see: impl FnOnce(Moment, &Slip<'_>, &Progress) -> T) -> Option<T> {
         let (number, nth) = self.place_of(key)?;
-        let terms = self.terms(number);
-        let lot = self.open(number, &terms);
-        Some(see(&lot.terms, &lot.terms.slips[nth], &lot.progress[nth]))
+        let (terms, progress) = (self.terms(number), self.progress(number));
+        let (until, slips) = split_terms(&terms);
+        let slip = unpack_nth::<Slip<'_, [u8]>, _>(slips, nth);
+        Some(see(until, &slip, &unpack_nth::<Progress, _>(&progress, nth)))
     }
 
     /// One that is pending has a sending that is in doubt.
@@ -296,12 +306,12 @@ impl Lots {
     }
 
     pub fn is_arriving(&self, key: &OrderKey) -> bool {
-        self.look(key, |terms, _, progress| progress.is_open() && Moment::now().0 < terms.until) == Some(true)
+        self.look(key, |until, _, progress| progress.is_open() && Moment::now() < until) == Some(true)
     }
 
     /// Whether it is open, though its lot is overdue.
     pub fn is_overdue(&self, key: &OrderKey) -> bool {
-        self.look(key, |terms, _, progress| progress.is_open() && terms.is_overdue()) == Some(true)
+        self.look(key, |until, _, progress| progress.is_open() && is_overdue(until)) == Some(true)
     }
 
     pub fn waits(&self, key: &OrderKey) -> Option<Vec<Wait>> {

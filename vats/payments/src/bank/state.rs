@@ -106,9 +106,10 @@ impl Bank {
 
     /// For a batch, which reads no line: whether each has rows of its own as a plain order.
     fn have_rows(&self, keys: &[OrderKey]) -> impl Iterator<Item = bool> {
-        let (orders, arriving, voided) =
-            (self.orders.get_many(keys), self.arriving.get_many(keys), self.voided.get_many(keys));
-        (0..keys.len()).map(move |it| orders[it].is_some() || arriving[it].is_some() || voided[it].is_some())
+        let (orders, arriving) = (self.orders.get_many(keys), self.arriving.get_many(keys));
+        let voided = self.voided.iter().next().map(|_| self.voided.get_many(keys));
+        let is_voided = move |it: usize| voided.as_ref().is_some_and(|all| all[it].is_some());
+        (0..keys.len()).map(move |it| orders[it].is_some() || arriving[it].is_some() || is_voided(it))
     }
 
     /// For plain orders. Their lot finds those that another has.
