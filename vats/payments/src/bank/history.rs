@@ -158,6 +158,9 @@ pub struct History {
     /// The incarnation of the last mark.
     #[serde(default, rename = "marked_in")]
     marked_in: u64,
+    /// From this line on, a return's debit on the shelf can be found by its root too.
+    #[serde(default, rename = "rooted_from")]
+    rooted_from: Option<u64>,
 }
 
 /// Each of these may take any number of cranks, so it is a call of its own.
@@ -367,15 +370,13 @@ impl History {
         lines.chain(self.paged_under(id, account, kind)).filter(is_wanted).take(MOST_LEGS).collect()
     }
 
-    /// The IDs of a return's parts that have debited the account, and perhaps others.
-    pub(super) fn ids_of_returns(&self, root: &str, account: u64, most: usize) -> Vec<String> {
+    /// The IDs of the parts that have debited the account in return for this credit, and perhaps others.
+    pub(super) fn ids_of_returns(&self, root: &str, credit: &Line, most: usize) -> Vec<String> {
         let earlier = self.by_id.iter_from(&(root.to_owned(), 0, 0)).map(|(key, _)| key.0);
         let later = self.by_kind.iter_from(&((root.to_owned(), 0), 0, 0)).map(|(key, _)| key.0.0);
         let is_its = |id: &String| id.starts_with(root);
         let apart = earlier.take_while(is_its).chain(later.take_while(is_its));
-        let parts = (1..=super::returns::MOST_PARTS).map(|part| format!("{root}{part}"));
-        let paged = parts.filter(|id| self.paged_under(id, account, Kind::Debits).next().is_some());
-        apart.chain(paged).take(most).collect()
+        apart.chain(self.paged_returns(root, credit, most)).take(most).collect()
     }
 
     pub(super) fn is_from_0_6(&self, line: &Line) -> bool {

@@ -420,7 +420,21 @@ pub(super) async fn send_and_ask(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Re
     read_answer(bank, kept, bank.update(|bank| bank.dispatch(kept, mode))?, Moment::now()).await
 }
 
-/// The same, for an order that has left in a list.
+/// Pays it in a list of its own, which shares the hub's round. A transfer that comes alone ends that round, and has its own messages to ledgers.
+pub(super) async fn send_listed(bank: Ref<Bank>, kept: &Kept) -> Result<Payment> {
+    be_informed(bank).await?;
+    let arrival = Arrival::until(Moment(u64::MAX));
+    let sending = bank.update(|it| it.dispatch_all(bank, std::slice::from_ref(kept), Mode::Pay).remove(0))?;
+    match read_answer(bank, kept, sending, Moment::now()).await {
+        Err(error) if has_code(&error, &[ALONE]) => {
+            arrival.check()?;
+            send(bank, kept, Mode::Pay).await
+        }
+        answer => answer.map(|(payment, _)| payment),
+    }
+}
+
+/// As [`send_and_ask`], for an open order that has left in a list.
 pub(super) async fn hear(
     bank: Ref<Bank>,
     kept: &Kept,

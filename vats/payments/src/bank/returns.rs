@@ -16,7 +16,7 @@ use crate::{
     companion::{await_note, catch_up, write},
     digest, for_now,
     hub::SwitchCalls,
-    messages::{Mode, Outcome, REFUNDED_BEFORE, Side},
+    messages::{Outcome, REFUNDED_BEFORE, Side},
     refusal, under_way,
 };
 
@@ -54,6 +54,8 @@ pub struct Return {
     pub details: Option<super::Details>,
 }
 
+type Begun = (Payment, Vec<OrderKey>, Vec<Promise<String>>);
+
 /// How the ID of each return of a payment begins.
 pub(super) fn stem(id: &str) -> String {
     format!("{PREFIX}{}~", &id[..id.floor_char_boundary(SHOWN_ID_BYTES)])
@@ -85,33 +87,43 @@ impl Bank {
     }
 
     /// The payer's ledger, according to each of the payment's lines.
-    fn locate_payer(&mut self, terms: &Return, name: &str) -> Vec<Promise<String>> {
-        Vec::from_iter(self.credits(terms).into_iter().map(|line| {
+    fn locate_payer(&mut self, credits: &[super::Line], name: &str) -> Vec<Promise<String>> {
+        Vec::from_iter(credits.iter().map(|line| {
             let (escrow, _) = self.history.read(|history| history.origin_of(line.number));
             self.locate(name, escrow.as_ref(), line.number)
         }))
     }
 
     /// Every part under this root that may have a [known outcome](Self::known_outcome). No return is in a lot.
-    fn parts_to_look_up(&self, account: u64, root: &str) -> BTreeSet<u32> {
+    fn parts_to_look_up(&self, credit: &super::Line, root: &str) -> BTreeSet<u32> {
+        let account = credit.account;
         let orders = self.orders.iter_from(&(account, root.to_owned()));
         let orders =
             orders.map_while(|((its, id), _)| (its == account && id.starts_with(root)).then_some(id));
         let mut ids = Vec::from_iter(orders.take(MOST_ALIKE));
         ids.extend(self.ids_with_details(root, MOST_ALIKE));
-        ids.extend(self.history.read(|history| history.ids_of_returns(root, account, MOST_ALIKE)));
-        let is_listed = |part: &u32| ids.iter().any(|id| id[root.len()..].parse() == Ok(*part));
-        (1..=MOST_PARTS).filter(|part| ids.len() >= MOST_ALIKE || is_listed(part)).collect()
+        ids.extend(self.history.read(|history| history.ids_of_returns(root, credit, MOST_ALIKE)));
+        if ids.len() >= MOST_ALIKE {
+            return (1..=MOST_PARTS).collect();
+        }
+        let parts = ids.iter().filter_map(|id| id[root.len()..].parse().ok());
+        parts.filter(|part| (1..=MOST_PARTS).contains(part)).collect()
+    }
+
+    /// The same as [`Self::draft_return`], and its payer's addresses unless it has ended. `None` if the payment has no line.
+    fn begin_return(&mut self, terms: &Return) -> Option<Result<Begun>> {
+        let credits = Some(self.credits(terms)).filter(|it| !it.is_empty())?;
+        Some(self.draft_return(terms, &credits).map(|(payment, refunded)| {
+            let credits = if payment.outcome.is_final() { &[][..] } else { &credits };
+            let addresses = self.locate_payer(credits, &payment.payee.ledger);
+            (payment, refunded, addresses)
+        }))
     }
 
     /// Also returns the earlier refunds that this part relies on, and that are not yet in the log.
-    fn draft_return(&self, terms: &Return) -> Result<(Payment, Vec<OrderKey>)> {
+    fn draft_return(&self, terms: &Return, lines: &[super::Line]) -> Result<(Payment, Vec<OrderKey>)> {
         let (Return { payment: id, account, .. }, part) = (terms, terms.part.unwrap_or(1));
-        ensure!((1..=MOST_PARTS).contains(&part), "a return's parts are numbered from 1 to {MOST_PARTS}");
-        let lines = self.credits(terms);
-        let unknown =
-            || refusal("no_payment", format!("account {account} has no line of a payment `{id}` to it"));
-        let first = lines.first().ok_or_else(unknown)?;
+        let first = lines.first().ok_or_else(|| no_payment(terms))?;
         ensure!(
             lines.iter().all(|it| it.payer == first.payer),
             "several have paid under that ID; give the `payer`"
@@ -124,7 +136,8 @@ impl Bank {
         let key = |part: u32| (*account, format!("{root}{part}"));
 
         let mut left = lines.iter().fold(0_i64, |sum, line| sum.saturating_add(line.amount));
-        let known = self.parts_to_look_up(*account, &root).into_iter();
+        let earliest = lines.iter().min_by_key(|it| (it.balance.is_some(), it.number)).unwrap_or(first);
+        let known = self.parts_to_look_up(earliest, &root).into_iter();
         let known =
             BTreeMap::from_iter(known.filter_map(|part| Some((part, self.known_outcome(&key(part))?))));
         let known = |part: u32| known.get(&part);
@@ -174,6 +187,10 @@ impl Bank {
     }
 }
 
+fn no_payment(Return { payment, account, .. }: &Return) -> Error {
+    refusal("no_payment", format!("account {account} has no line of a payment `{payment}` to it"))
+}
+
 /// A payer may be told of a commit before the payee's ledger is. Until then, that has the credit on hold.
 async fn check_not_on_hold(bank: Ref<Bank>, Return { payment, account, .. }: &Return) -> Result<()> {
     #[record]
@@ -217,17 +234,20 @@ async fn check_not_on_hold(bank: Ref<Bank>, Return { payment, account, .. }: &Re
 
 pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     check_text("an ID", &terms.payment, MAX_ID_BYTES)?;
+    let is_part = terms.part.is_none_or(|part| (1..=MOST_PARTS).contains(&part));
+    ensure!(is_part, "a return's parts are numbered from 1 to {MOST_PARTS}");
     let history = incarnation();
     catch_up(bank).await?;
-    if bank.read(|bank| bank.credits(terms).is_empty()) {
+    let mut begun = bank.update(|bank| bank.begin_return(terms));
+    if begun.is_none() {
         check_not_on_hold(bank, terms).await?;
         catch_up(bank).await?;
+        begun = bank.update(|bank| bank.begin_return(terms));
     }
-    let (payment, refunded) = bank.read(|bank| bank.draft_return(terms))?;
+    let (payment, refunded, addresses) = begun.ok_or_else(|| no_payment(terms))??;
     if payment.outcome.is_final() {
         return super::core::check_return(bank, terms, payment);
     }
-    let addresses = bank.update(|bank| bank.locate_payer(terms, &payment.payee.ledger));
     let address = answer(THE_LEDGER, PATIENCE, addresses[0]).await?;
     for other in join_all(&addresses).await {
         ensure!(
@@ -245,7 +265,7 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     let naming = switch(bank).await?.with_expiry(PATIENCE).name_at(address, &payment.payee.ledger);
     let hub = bank.read(|bank| bank.hub.clone());
     let ledger = answer(THE_HUB, RELAYED, naming).await?;
-    let (present, _) = bank.read(|bank| bank.draft_return(terms))?;
+    let (present, _) = bank.read(|bank| bank.draft_return(terms, &bank.credits(terms)))?;
     if present.outcome.is_final() {
         return super::core::check_return(bank, terms, present);
     }
@@ -262,6 +282,6 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
         false if let Some(conflict) = bank.read(|bank| bank.conflict_with_details(&payment.key())) => {
             Err(conflict)
         }
-        false => orders::send(bank, &Payment { deadline: terms.deadline, ..payment }.into(), Mode::Pay).await,
+        false => orders::send_listed(bank, &Payment { deadline: terms.deadline, ..payment }.into()).await,
     }
 }

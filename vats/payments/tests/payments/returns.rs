@@ -158,6 +158,43 @@ fn a_return_of_a_payment_that_has_yet_to_come_lists_no_holds() {
 }
 
 #[test]
+fn returns_share_the_escrows_messages() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let ids = || (0..40).map(|nth| nth.to_string());
+    ids().for_each(|id| scheme.pay(0, &id, "bo@south", 1));
+    let give = |payment| scheme.banks[1].return_payment(Return { payment, ..part(1, 0) });
+    let cranks = || world.status(scheme.centre.kernel).counters.cranks;
+    let (before, giving) = (cranks(), Vec::from_iter(ids().map(give)));
+    giving.into_iter().for_each(|it| assert_eq!(fate(it.wait()), "committed"));
+    // Each takes three to name its payer's ledger, and one to join the round.
+    assert!(cranks() - before < 5 * 40, "{}", cranks() - before);
+    assert_eq!(scheme.balances(), [OPENING; 3]);
+}
+
+#[test]
+fn a_part_that_only_its_line_tells_of_is_known_on_either_side_of_an_upgrade() {
+    for upgraded_after in 0..4 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let give = |number, amount| fate(scheme.banks[1].return_payment(part(number, amount)).wait());
+        let end = vatkeep_testkit::admin::Command::Terminate { vat: "bank".into() };
+        scheme.pay(0, "x", "bo@south", 100);
+        assert_eq!([give(1, 30), give(2, 30)], ["committed"; 2]);
+        world.admin(scheme.kernels[1], end).unwrap();
+        let other =
+            world.deploy::<Bank>(scheme.kernels[1], "bank", bank::run, (scheme.ledgers[1].reference(),));
+        let asked = [(3, 41, "error: exceeds_payment"), (2, 31, "error: id_used"), (1, 30, "committed")];
+        for (nth, (number, amount, its)) in asked.into_iter().enumerate() {
+            if nth == upgraded_after {
+                world.upgrade(scheme.kernels[1], "bank", bank::run, ()).unwrap();
+            }
+            assert_eq!(fate(other.return_payment(part(number, amount)).wait()), its, "{upgraded_after}");
+        }
+    }
+}
+
+#[test]
 fn a_bank_that_has_only_their_lines_knows_every_part() {
     for parts in [2, 40] {
         let world = World::new();

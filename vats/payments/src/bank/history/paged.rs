@@ -15,6 +15,7 @@ const MOST_IN_SPAN: usize = 256;
 const ACCOUNT: u8 = 0;
 const DEBIT: u8 = 1;
 const CREDIT: u8 = 2;
+const RETURN: u8 = 3;
 
 /// A line as its ledger packs it, and as it is stored.
 #[derive(Serialize, Deserialize)]
@@ -55,6 +56,12 @@ impl<'a> Seen<'a> {
             reference: self.reference.map(str::to_owned),
             between: self.between.map(|(since, until)| (Time(since), Time(until))),
         }
+    }
+
+    /// If it is the debit of a return: its ID, up to the number of its part.
+    fn root(&self) -> Option<&'a str> {
+        let id = self.id.filter(|id| self.amount < 0 && id.starts_with(returns::PREFIX))?;
+        id.rfind('~').map(|last| &id[..=last])
     }
 
     /// Whether its settlement had legs enough for a payer in another currency, whom no line shows.
@@ -112,6 +119,7 @@ impl History {
     fn add_paged(&mut self, lines: &[(Seen<'_>, &[u8])]) {
         let time_of = |line: &Seen| Time(line.at.expect("a line with no time is apart"));
         self.end_gap(time_of(&lines[0].0));
+        self.rooted_from.get_or_insert(lines[0].0.number);
         let (has_runs, mut extended) = (self.runs.iter().next().is_some(), BTreeMap::new());
         for (line, bytes) in lines {
             let (account, at) = (line.account, time_of(line));
@@ -124,7 +132,8 @@ impl History {
                 line.id.filter(|_| line.amount != 0).map(|id| self.key_of(id, account, line.amount < 0));
             let by_payer = by_id.zip(line.payer).filter(|_| line.amount > 0);
             let by_payer = by_payer.map(|(key, (ledger, payer))| key.and(payer, ledger));
-            let keys = [Some(self.shelf.key(ACCOUNT, account, "")), by_id, by_payer];
+            let by_root = line.root().map(|root| self.key_of_root(root, account));
+            let keys = [Some(self.shelf.key(ACCOUNT, account, "")), by_id, by_payer, by_root];
             self.shelf.add(line.number, &[bytes], keys.into_iter().flatten());
         }
         self.shelf.close();
@@ -132,7 +141,27 @@ impl History {
         self.spans.claim_many(spans.map(|span| (time_of(&span[span.len() - 1].0), span[0].0.number)));
     }
 
-    /// A return asks about a hundred parts, and a payroll about each row.
+    fn key_of_root(&self, root: &str, account: u64) -> Key {
+        self.shelf.key(RETURN, account, root).direct_if(true)
+    }
+
+    /// As [`Self::ids_of_returns`], of those on the shelf.
+    pub(super) fn paged_returns(&self, root: &str, credit: &Line, most: usize) -> Vec<String> {
+        let account = credit.account;
+        // A credit on the shelf comes before its returns. One that was recovered may not.
+        if credit.balance.is_none() || self.rooted_from.is_none_or(|first| credit.number < first) {
+            let parts = (1..=returns::MOST_PARTS).map(|part| format!("{root}{part}"));
+            let is_paid = |id: &String| self.paged_under(id, account, Kind::Debits).next().is_some();
+            return parts.filter(is_paid).take(most).collect();
+        }
+        let id_of = |row: &[u8]| {
+            let line = (Head::of(row).account == account).then(|| Seen::of(row))?;
+            line.id.filter(|_| line.root() == Some(root)).map(str::to_owned)
+        };
+        self.shelf.find(self.key_of_root(root, account), 0, id_of).take(most).collect()
+    }
+
+    /// A return asks about its parts, and a payroll about each row.
     fn key_of(&self, id: &str, account: u64, is_debit: bool) -> Key {
         let may_be_row = || id.len().checked_sub(17).is_some_and(|slash| id.as_bytes()[slash] == b'/');
         let key = self.shelf.key(if is_debit { DEBIT } else { CREDIT }, account, id);

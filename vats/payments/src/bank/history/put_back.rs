@@ -14,6 +14,8 @@ use crate::{PATIENCE, answer_if_served, bank::THE_LEDGER};
 impl History {
     pub(in crate::bank) fn note_upgrade(&mut self) {
         self.shelf.note_upgrade();
+        // The code that ran until now may have given no roots.
+        self.rooted_from = None;
         if !self.was_restored.contains(&0) {
             self.was_restored.insert(&0, &vatkeep_sdk::kernel_may_have_lost_state());
         }
