@@ -286,7 +286,7 @@ fn machine_time(copy: Option<u64>, last_move: &str) -> Option<MachineTime> {
 /// [`Recovery::at`] says later when and how it starts.
 fn begin_recovery(config: &Config, runner: Runner, reader: &Reader, key: [u8; 32]) -> Recovery {
     let boot = Boot { id: config.id, now: Now::default(), entropy: random(), key, start: Start::Resume };
-    Recovery::new(Box::new(Rows(reader.clone())), Box::new(runner), config.limits, boot)
+    Recovery::new(Box::new(Rows(reader.clone())), Box::new(runner), config.memory().fit(config.limits), boot)
 }
 
 fn replay(

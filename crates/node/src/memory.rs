@@ -2,8 +2,14 @@
 
 use std::{fs, path::Path};
 
+use vatkeep_kernel::Limits;
+
 /// Less would not hold a kernel's buffers.
 pub const LEAST_MEMORY_BYTES: u64 = 32 << 20;
+/// Changed rows take up to about eight times an epoch's volume, and may have an eighth of the budget.
+const EPOCHS_PER_BUDGET: u64 = 64;
+/// Any shorter would save less than the kernel's other buffers take.
+const LEAST_EPOCH_BYTES: u64 = 2 << 20;
 /// For a machine that does not say.
 const ASSUMED_MACHINE_BYTES: u64 = 1 << 30;
 
@@ -28,6 +34,16 @@ impl Memory {
     /// The kernel's decoded rows. The last quarter is left for changed rows and for buffers.
     pub fn row_cache_bytes(self) -> usize {
         (self.budget_bytes / 4) as usize
+    }
+
+    /// Changed rows stay in memory for up to five epochs, and then until they are evicted. So a small budget has short epochs,
+    /// unless its operator has chosen their length.
+    pub fn fit(self, limits: Limits) -> Limits {
+        if limits.checkpoint_bytes != Limits::default().checkpoint_bytes {
+            return limits;
+        }
+        let most_bytes = (self.budget_bytes / EPOCHS_PER_BUDGET).max(LEAST_EPOCH_BYTES);
+        Limits { checkpoint_bytes: limits.checkpoint_bytes.min(most_bytes as usize), ..limits }
     }
 
     /// Requests that have been read, and that the kernel has not reached.
@@ -64,6 +80,17 @@ fn available_bytes(root: &Path) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_small_budget_shortens_epochs_unless_their_length_is_set() {
+        let epoch_mib =
+            |budget_mib: u64, limits| Memory::new(Some(budget_mib << 20)).fit(limits).checkpoint_bytes >> 20;
+        assert_eq!(
+            [32, 128, 512, 1024, 65_536].map(|it| epoch_mib(it, Limits::default())),
+            [2, 2, 8, 16, 16]
+        );
+        assert_eq!(epoch_mib(32, Limits { checkpoint_bytes: 64 << 20, ..Limits::default() }), 64);
+    }
 
     #[test]
     fn the_tightest_of_the_machine_a_group_and_its_ancestors_counts() {
