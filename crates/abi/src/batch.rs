@@ -25,7 +25,7 @@ pub enum Verdict {
     Rejected,
     /// The same, but the vat has kept nothing of the item. This and the rest are for the batch's first crank.
     Refused,
-    /// The same, for the backpressure that the crank has met.
+    /// The same, for the backpressure that the crank has met. If it has met none, the vat itself has no room.
     TurnedBack,
     /// The item is to be delivered by itself.
     Alone,

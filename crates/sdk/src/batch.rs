@@ -106,6 +106,12 @@ impl<R> Replies<R> {
         );
     }
 
+    /// The same, since the vat has too much under way. The kernel then holds its clients' calls back for a moment, and if
+    /// that lasts, refuses the excess itself.
+    pub fn turn_back(&mut self, place: u8, error: &Error) {
+        self.add_failure(place, Verdict::TurnedBack, error);
+    }
+
     /// Leaves the item to the ordinary method, which gets it after this crank and before any later call. Only the batch's
     /// first crank may.
     pub fn alone(&mut self, place: u8) {

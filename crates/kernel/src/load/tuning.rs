@@ -44,6 +44,10 @@ pub(crate) const LEAST_FULL_ROOM: u64 = 1024;
 /// A line is short below this share of the door's places.
 pub(crate) const SHORT_LINE_SHARE: u64 = 128;
 
+/// A vat that turns calls back gets no more from the door for this long for each, which is ten times what one costs, up to a limit.
+pub(crate) const SHUT_PER_CALL_US: u64 = 200;
+pub(crate) const LONGEST_SHUT_US: u64 = 50_000;
+
 /// Clients are a crowd once this many of their calls are under way.
 pub(crate) const CROWD_CALLS: u64 = 256;
 /// They are none while the kernel answers this many of its peers' calls for each that they begin. Their calls are then

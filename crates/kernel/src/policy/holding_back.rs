@@ -13,6 +13,10 @@ impl Policy<'_> {
     /// Their own buffers then take the strain, as they do for a vat that is running.
     #[inline]
     pub fn holds_back(&self, vat: VatId, source: Source) -> Option<Reason> {
+        let until_us = self.vats[vat].shut_until_us;
+        if source == Source::Clients && self.clock.now.steady_us < until_us {
+            return Some(Reason::Full { vat, until_us });
+        }
         let half = self.limits.vat_queue_entries / 2;
         let half_bytes = self.limits.vat_queue_bytes / 2;
         if let Some(reason) = self.holds_back_past(vat, half, half_bytes)

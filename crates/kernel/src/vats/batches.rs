@@ -13,6 +13,7 @@ use vatkeep_abi::{Deadline, Rejection, Time, batch};
 
 use super::{Obstacle, VatStep, queue::Vat};
 use crate::{
+    load::tuning::{LONGEST_SHUT_US, SHUT_PER_CALL_US},
     mail::ToClients,
     state::{
         Call, CodeNo, Decider, ItemKeys, Kind, Message, ObjectId, Outcome, Pending, PromiseId, ReplyTo,
@@ -44,6 +45,14 @@ impl Vat {
         if !self.offers.contains(&offer) {
             self.offers.truncate(MOST_METHODS - 1);
             self.offers.insert(0, offer);
+        }
+    }
+
+    /// Its excess then queues at the door, whose rule refuses it for a fraction of what the vat's own refusals cost.
+    pub(super) fn note_turned_back(&mut self, now_us: u64, items: u8) {
+        if items > 0 {
+            let until_us = self.shut_until_us.max(now_us) + u64::from(items) * SHUT_PER_CALL_US;
+            self.shut_until_us = until_us.min(now_us + LONGEST_SHUT_US);
         }
     }
 

@@ -49,6 +49,8 @@ pub(crate) struct Vat {
     pub offers: Vec<super::Offer>,
     /// How many its next batch may have. It halves when one fails, which may be for its size, and then grows by one with each.
     pub batch_items: usize,
+    /// It has turned calls back, so its clients' next ones wait at the door until then.
+    pub shut_until_us: u64,
     /// Its next task is a batch that has had its own crank.
     pub(super) runs_items_alone: bool,
     /// The grant that was last looked up, so that a call to it need not wait for the maps.
@@ -80,6 +82,7 @@ impl Vat {
             share: Share::default(),
             offers: Vec::new(),
             batch_items: vatkeep_abi::batch::MAX_ITEMS,
+            shut_until_us: 0,
             runs_items_alone: false,
             former_code: None,
             last_grant: None,

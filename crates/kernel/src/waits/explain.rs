@@ -45,6 +45,7 @@ fn cause(reason: Reason, vats: &Vats) -> String {
             return format!("room on the disk for {bytes} bytes");
         }
         Reason::Vat { vat, .. } => return format!("vat {} to work off its queue", vats[vat].row.name),
+        Reason::Full { vat, .. } => return format!("vat {} to have room for more calls", vats[vat].row.name),
         Reason::Debt => "that peer to acknowledge its answers",
         Reason::Pace => "a peer to run what it was last sent",
         Reason::Checkpoint => "a checkpoint",

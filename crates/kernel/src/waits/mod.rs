@@ -44,6 +44,11 @@ pub(crate) enum Reason {
     Throttle {
         until_us: u64,
     },
+    /// Its next call is to a vat that has just turned others back.
+    Full {
+        vat: VatId,
+        until_us: u64,
+    },
     /// The store cannot take so many bytes more.
     Room {
         bytes: u64,
@@ -80,7 +85,12 @@ impl Reason {
     }
 
     fn until_us(self) -> Option<u64> {
-        if let Self::Host { until_us } | Self::Throttle { until_us } = self { Some(until_us) } else { None }
+        match self {
+            Self::Host { until_us } | Self::Throttle { until_us } | Self::Full { until_us, .. } => {
+                Some(until_us)
+            }
+            _ => None,
+        }
     }
 
     fn is_for_room(self) -> bool {

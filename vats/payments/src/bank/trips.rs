@@ -184,7 +184,7 @@ impl Bank {
             if client == Client::Caller {
                 return Next::End(Some((None, Some(Promise::rejected(error)))));
             }
-            slips.drain(room..).for_each(|it| replies.refuse(it.0.seat, error.clone()));
+            slips.drain(room..).for_each(|it| replies.turn_back(it.0.seat, &error));
         }
         let mut are_new = self.are_new(&Vec::from_iter(slips.iter().map(|it| it.0.key()))).into_iter();
         alone.extend(slips.extract_if(.., |_| are_new.next() != Some(true)).map(|it| it.0.seat));

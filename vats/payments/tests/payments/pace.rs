@@ -202,6 +202,30 @@ fn once_waits_have_crept_up_a_bank_takes_only_so_many_and_the_rest_may_be_given_
     }
 }
 
+#[test]
+fn a_bank_that_has_no_room_spends_little_on_refusals_and_loses_no_order() {
+    for seed in 0..4 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        (1..=8).for_each(|nth| scheme.pay_slowly(&format!("slow-{nth}"), 0, LAG / 2 * nth));
+        world.cut(scheme.centre.kernel, scheme.kernels[0]);
+        let (mut rng, mut paying) = (fastrand::Rng::with_seed(seed), Vec::new());
+        let give = |nth: usize| scheme.banks[0].pay(order(&nth.to_string(), "bo@south", 1));
+        for ms in 1..=40 {
+            paying.extend((paying.len()..paying.len() + rng.usize(2..40)).map(give));
+            world.advance(Duration::from_millis(1));
+            let refused = paying.iter().filter(|it| it.poll().is_some()).count();
+            assert!(refused <= 128 + 5 * ms, "{seed}: {refused} in {ms} ms");
+        }
+        world.heal();
+        let fates = Vec::from_iter(paying.into_iter().map(|it| fate(it.wait())));
+        let count = |its: &str| fates.iter().filter(|it| *it == its).count();
+        assert_eq!(count("committed") + count("later: unavailable"), fates.len(), "{seed}");
+        assert!(count("later: unavailable") > 0, "{seed}");
+        assert_eq!(scheme.balances()[1], OPENING + count("committed") as i64, "{seed}");
+    }
+}
+
 impl<'w> Scheme<'w> {
     /// The hub has waited long for the second bank, or else for its ledger, and a round has just left. The first bank has seen none of that.
     fn with_slow_rounds(world: &'w World, by_alias: bool) -> Self {

@@ -47,6 +47,7 @@ impl VatStep<'_> {
             let (resolver, waits) =
                 (ObjectId(resolver.expect("it commits")), matches!(ending, Ending::Wait { .. }));
             reply = self.open_batch((draft.vat, batch), resolver, begun.alone, waits);
+            self.vats[draft.vat].note_turned_back(self.clock.now.steady_us, begun.turned_back);
         }
         self.create_rows(draft, root, unmade.map(|it| it.promise));
         let revoked = self.write_records(draft);

@@ -124,6 +124,8 @@ pub(super) struct Begun {
     /// A bit for each item that has been answered, and for each of those that is to run by itself.
     pub answered: u128,
     pub alone: u128,
+    /// How many the vat has turned back for want of room of its own.
+    pub turned_back: u8,
 }
 
 #[derive(Default)]

@@ -618,6 +618,8 @@ impl<G: Ground> Host for Crank<'_, G> {
             if let Some(begun) = self.draft.batch.as_mut().filter(|_| is_first) {
                 begun.alone |= u128::from(outcome.is_none()) << place & !begun.answered;
                 begun.answered |= 1 << place;
+                let is_full = entry.own[1] == Verdict::TurnedBack as u8 && self.draft.refusal.is_none();
+                begun.turned_back = begun.turned_back.saturating_add(is_full.into());
             }
             answered.extend(outcome.map(|outcome| (place, outcome)));
         }
