@@ -309,6 +309,11 @@ impl Lots {
         self.look(key, |until, _, progress| progress.is_open() && Moment::now() < until) == Some(true)
     }
 
+    /// Whether its trip is still to end it. Until then no other answer of a hub can speak for it.
+    pub fn is_on_its_way(&self, key: &OrderKey) -> bool {
+        self.look(key, |until, _, progress| progress.is_open() && !is_overdue(until)) == Some(true)
+    }
+
     /// Whether it is open, though its lot is overdue.
     pub fn is_overdue(&self, key: &OrderKey) -> bool {
         self.look(key, |until, _, progress| progress.is_open() && is_overdue(until)) == Some(true)
