@@ -49,6 +49,24 @@ fn a_window_closes_while_a_thousand_payments_are_pending() {
 }
 
 #[test]
+fn look_ups_of_payments_that_are_on_their_way_send_the_hub_nothing() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "first", "bo@south", 1);
+    world.cut(scheme.centre.kernel, scheme.kernels[0]);
+    let paying = scheme.pay_together((0..50).map(|nth| order_to(&nth.to_string(), "south", 1, 1)));
+    world.run();
+    let began = world.now();
+    for nth in 0..50 {
+        let shown = scheme.banks[0].payment(1, nth.to_string(), None).wait();
+        assert_eq!(shown.unwrap().unwrap().outcome, Outcome::Pending);
+    }
+    assert_eq!(world.now(), began, "a look-up waited for the hub");
+    world.heal();
+    paying.into_iter().for_each(|it| assert_eq!(fate(it.wait()), "committed"));
+}
+
+#[test]
 fn a_bank_reads_the_lines_of_a_thousand_payments_whose_answers_it_has_lost() {
     let world = frugal_world();
     let scheme = with_shelves(&world);

@@ -182,6 +182,8 @@ impl Escrow {
         through: Option<u64>,
     ) -> Page<Status, u64> {
         let (open, mut near) = (self.open.between(after, through), Near::default());
+        // Run on another thread, a page would stop a busy escrow for far longer than it takes.
+        let open = open.inspect(|_| vatkeep_sdk::declare_items(1));
         page_of(open.map(|number| (number, self.look_up_near(number, &mut near))), limit)
     }
 }

@@ -340,6 +340,8 @@ impl Tries {
         slice_from(
             self.open_batches.iter_from(&(from, 0)).map(|((name, _), ends)| (name, ends)),
             |name, ends| {
+                // Run on another thread, a search would stop a busy ledger for far longer than it takes.
+                vatkeep_sdk::declare_items(1);
                 let batch = self.with_shares(name, ends);
                 let found =
                     (0..batch.len()).filter(|nth| batch.is_held(*nth) && ids.begin(batch.entry(*nth)));

@@ -186,6 +186,7 @@ impl Windows {
         let Some((mut unsought, is_last)) = self.sorting.unsought.take() else { return false };
         let mut digests = Vec::new();
         for (id, payer) in std::iter::from_fn(|| unsought.pop()).sliced() {
+            vatkeep_sdk::declare_items(1);
             // A try that was dropped may outlast the one that paid its ID.
             if self.window_named(&id, payer.as_ref()).is_none() {
                 digests.push(digest_of(&name(&id, payer.as_ref())));
