@@ -35,8 +35,9 @@ pub type InHand = [Option<u64>; 2];
 pub(crate) enum Rest {
     /// At the next beat: it leads under steady traffic, or may soon have to act on a leader's silence.
     Alert,
-    /// After [`NAP_BEATS`], which it counts: it leads under steady traffic, but has nothing in hand.
-    Napping,
+    /// At this beat or the next tick, and it counts the beats meanwhile: it leads under steady traffic, but has nothing
+    /// in hand. Each record puts that beat off.
+    Napping(u64),
     /// At the next tick, but it counts the beats meanwhile, so that it knows in which one its leader fell silent.
     Dozing,
     /// At the next tick. Whatever it hears meanwhile counts as heard in the last beat, so no silence is overstated.
@@ -45,12 +46,12 @@ pub(crate) enum Rest {
 
 impl Rest {
     fn beats_after(self, beat: u64) -> u64 {
-        let period = match self {
+        let to_tick = BEATS_PER_TICK - beat % BEATS_PER_TICK;
+        match self {
             Self::Alert => 1,
-            Self::Napping => NAP_BEATS,
-            Self::Dozing | Self::Asleep => BEATS_PER_TICK,
-        };
-        period - beat % period
+            Self::Napping(until) => until.saturating_sub(beat).clamp(1, to_tick),
+            Self::Dozing | Self::Asleep => to_tick,
+        }
     }
 }
 
@@ -283,7 +284,7 @@ impl Core {
             self.running.iter_mut().for_each(|running| running.backdate_waking(due_us, beat_us));
             self.context.in_hand = in_hand;
         }
-        if matches!(self.rest, Rest::Napping | Rest::Dozing) {
+        if matches!(self.rest, Rest::Napping(_) | Rest::Dozing) {
             let beats_left = self.wake_at.saturating_sub(now_us).div_ceil(self.context.beat_us()).max(1);
             let context = &mut self.context;
             context.beat += self.rest.beats_after(context.beat).saturating_sub(beats_left);
@@ -312,6 +313,12 @@ impl Core {
         }
         self.set_time(now_us);
         if now_us >= self.wake_at {
+            if self.rest == Rest::Dozing
+                && now_us >= self.wake_at + self.context.beat_us()
+                && let Some(running) = &mut self.running
+            {
+                running.excuse_silence(self.sleep_beats - 1, &self.context);
+            }
             let sleep_us = self.beat();
             self.wake_at = (self.wake_at + sleep_us).max(now_us + sleep_us * 3 / 4);
         } else {
@@ -322,13 +329,8 @@ impl Core {
     /// Returns the time until the next.
     fn beat(&mut self) -> u64 {
         let now_us = self.context.now_us;
-        if std::mem::replace(&mut self.rest, Rest::Alert) == Rest::Dozing
-            && now_us >= self.wake_at + self.context.beat_us()
-            && let Some(running) = &mut self.running
-        {
-            running.excuse_silence(self.sleep_beats - 1, &self.context);
-        }
-        self.context.beat += 1;
+        self.context.beat += self.rest.beats_after(self.context.beat);
+        self.rest = Rest::Asleep;
         self.context.tick = self.context.beat / BEATS_PER_TICK;
         self.leaving.iter_mut().for_each(|leaving| leaving.tick(&mut self.context));
         if self.running.is_none()
@@ -360,8 +362,11 @@ impl Core {
     }
 
     fn count_spare_ticks(&mut self) {
-        let running = self.running.as_ref().filter(|_| self.rest == Rest::Asleep);
-        self.spare_ticks = running.map_or(0, |running| running.spare_ticks(&self.context));
+        self.spare_ticks = match (&self.running, self.rest) {
+            (Some(running), Rest::Asleep) => running.spare_ticks(&self.context),
+            (Some(running), Rest::Dozing) => running.may_doze_through_tick(&self.context).into(),
+            _ => 0,
+        };
     }
 
     fn open(&mut self) -> Result<()> {
@@ -431,10 +436,12 @@ impl Core {
     fn step<T>(&mut self, step: impl FnOnce(&mut Running, &mut Context) -> Result<T>) -> Option<T> {
         let (running, context) = (self.running.as_mut()?, &mut self.context);
         let result = step(running, context).and_then(|value| running.flush(context).map(|()| value));
-        if self.rest == Rest::Dozing && running.rest(context) == Rest::Alert {
-            let early_beats = context.beats_to_tick() - 1;
-            self.wake_at -= early_beats * context.beat_us();
-            (self.rest, self.sleep_beats) = (Rest::Alert, self.sleep_beats - early_beats);
+        if self.rest != Rest::Asleep
+            && let rest @ (Rest::Alert | Rest::Napping(_)) = running.rest(context)
+        {
+            let [was, is] = [self.rest, rest].map(|rest| rest.beats_after(context.beat));
+            self.wake_at = self.wake_at + is * context.beat_us() - was * context.beat_us();
+            (self.rest, self.sleep_beats) = (rest, self.sleep_beats + is - was);
         }
         let value = result.map_err(|error| self.close(error)).ok();
         self.count_spare_ticks();

@@ -65,12 +65,15 @@ pub(crate) struct Link {
     pub heard_at_beat: Option<u64>,
     /// When anything last came from it, even part of a long message. A stale one shows only that it does not hear us.
     pub stirred_at_tick: u64,
-    pub appended_at_beat: u64,
     /// When this copy, as its leader, last sent it anything that shows so.
-    pub led_at_tick: u64,
+    pub led_at_beat: u64,
     /// Since when that has asked for an answer, and nothing has come.
     pub unanswered_since_tick: Option<u64>,
     pub leeway: Leeway,
+    /// As it last reported, or was last told.
+    pub expects_pulses: bool,
+    /// Its last pulse said that no one had answered, so it stays alert until the next.
+    pub is_alerted: bool,
     pub reported_at_tick: u64,
     /// The newest that its present session reads.
     pub format: u32,

@@ -63,7 +63,7 @@ impl Envelope {
                 end,
                 report.vouches,
                 aside,
-                report.is_calm,
+                (report.is_calm, report.expects_pulses),
             )),
             Body::Raft(message) => encode(&(self, message.proof, end, aside)),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
@@ -102,7 +102,7 @@ impl Envelope {
         }
         (envelope.may_wait, envelope.hearsay) = take(&mut rest);
         if let Body::Report(report) = &mut envelope.body {
-            report.is_calm = take(&mut rest);
+            (report.is_calm, report.expects_pulses) = take(&mut rest);
         }
         Some(envelope)
     }
@@ -255,6 +255,9 @@ pub(crate) struct Report {
     /// It needs no report at each tick. It follows the hearsay.
     #[serde(skip)]
     pub is_calm: bool,
+    /// See [`Pulse::is_promised`].
+    #[serde(skip)]
+    pub expects_pulses: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

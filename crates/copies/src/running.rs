@@ -320,7 +320,7 @@ impl Running {
         match self.has_joined() && self.is_watchful(context) {
             true if self.may_doze(context) => Rest::Dozing,
             false if !self.is_pulsing() => Rest::Asleep,
-            false if self.traffic.is_napping => Rest::Napping,
+            false if self.may_nap(context) => Rest::Napping(self.pulse_due_at_beat()),
             _ => Rest::Alert,
         }
     }
@@ -635,9 +635,6 @@ impl Running {
 
     fn seal_raft(&mut self, context: &Context, message: Message) -> Envelope {
         let to = message.to;
-        if message.msg_type == MessageType::MsgAppend {
-            self.links.entry(to).and_modify(|link| link.appended_at_beat = context.beat);
-        }
         let is_leaders = matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
         let may_wait =
             is_leaders && self.grant_leeway(context, to, message.context.is_empty(), &message.entries);

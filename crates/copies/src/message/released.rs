@@ -47,6 +47,7 @@ fn report(trouble: Trouble) -> Body {
         arrival: None,
         vouches: false,
         is_calm: false,
+        expects_pulses: false,
     }))
 }
 

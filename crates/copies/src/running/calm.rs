@@ -10,7 +10,7 @@ use raft::{INVALID_ID, ProgressState, eraftpb::Message};
 use super::{HEARTBEAT_TICKS, Running, idling};
 use crate::{
     Output,
-    core::Context,
+    core::{BEATS_PER_TICK, Context},
     internals::Internals,
     link::Link,
     service::{MARGIN_PPM, MARGIN_US},
@@ -104,7 +104,7 @@ impl Running {
         // An election takes both followers, so the reserve need hear no more often than when all is idle.
         let is_reserve = self.reserve(context) == Some(copy);
         let gap_ticks = if is_reserve { idling::HEARTBEAT_TICKS - 1 } else { HEARTBEAT_TICKS as u64 };
-        if context.tick < self.links.get(&copy)?.led_at_tick + gap_ticks {
+        if context.tick < self.links.get(&copy)?.led_at_beat / BEATS_PER_TICK + gap_ticks {
             return None;
         }
         // Raft would follow a heartbeat's answer with that.

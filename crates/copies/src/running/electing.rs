@@ -27,6 +27,7 @@ const LEAST_BEATS: u64 = 6;
 const MOST_PROMISED_BEATS: u64 = 7 * BEATS_PER_TICK;
 /// A stall is no failure unless it is this many times the jitter of a copy that could take over.
 const STALL_PER_JITTER: u64 = 10;
+const MEASURED_TICKS: u64 = 4;
 /// The patience for any other leader, and the most for any.
 const MOST_BEATS: u64 = LEASE_TICKS as u64 * BEATS_PER_TICK;
 /// A pre-vote changes nothing, so it is repeated: at each beat at first, and then this often.
@@ -42,8 +43,9 @@ pub(super) struct Watch {
     led_term: u64,
     heard_at_beat: u64,
     answered_at_tick: u64,
-    /// The last of its pulses, and the beat since when this copy has answered them in vain.
+    /// The last of its pulses, when that came, and the beat since when this copy has answered them in vain.
     pulse: Pulse,
+    pulsed_at_beat: u64,
     unheard_since_beat: u64,
     /// It is ignored until then, because it cannot hear.
     deaf_until_beat: u64,
@@ -74,12 +76,20 @@ impl Running {
     }
 
     /// Whether a watchful copy can have no reason to act before the next tick. One that is woken late stays alert, so
-    /// that it measures its jitter often.
+    /// that it measures its jitter often, until that excuses most stalls. Waking would then only add to the want of CPU.
     pub(super) fn may_doze(&self, context: &Context) -> bool {
         self.node.raft.leader_id != INVALID_ID
             && self.watch.pulse.unheard_beats < NAP_BEATS
             && context.beat + context.beats_to_tick() <= self.watch.heard_at_beat + LEAST_BEATS
-            && self.jitter.us < context.beat_us()
+            && !(context.beat_us()..2 * context.beat_us()).contains(&self.jitter.us)
+    }
+
+    /// Whether that holds until the tick after, too. It wakes for some ticks to measure its jitter, and for all if it has any.
+    pub fn may_doze_through_tick(&self, context: &Context) -> bool {
+        context.beat + context.beats_to_tick() + BEATS_PER_TICK <= self.watch.heard_at_beat + LEAST_BEATS
+            && self.is_at_ease()
+            && !(context.tick + 1).is_multiple_of(MEASURED_TICKS)
+            && self.jitter.us < context.beat_us() / 4
     }
 
     /// This copy may have been paused for these beats.
@@ -238,8 +248,9 @@ impl Running {
         if !self.is_leader(from, pulse.term) {
             return;
         }
-        // It had nothing to answer for as long as nothing came.
-        let silent_beats = (context.beat - self.watch.heard_at_beat).saturating_sub(NAP_BEATS);
+        // It had nothing to answer for as long as no pulse came.
+        let pulsed_at_beat = std::mem::replace(&mut self.watch.pulsed_at_beat, context.beat);
+        let silent_beats = (context.beat - pulsed_at_beat).saturating_sub(NAP_BEATS);
         self.watch.unheard_since_beat = context.beat.min(self.watch.unheard_since_beat + silent_beats);
         self.hear_from_leader(context, from, pulse.term);
         let before = std::mem::replace(&mut self.watch.pulse, pulse);

@@ -224,6 +224,7 @@ impl Running {
             link.note_log(&report);
         }
         (link.holds, link.is_original, link.is_empty) = (holds, report.original, report.last.index == 0);
+        link.expects_pulses = report.expects_pulses;
         link.filled_from = report.arrival.as_ref().map(|it| it.oldest.position.index);
         (link.committed_index, link.report) = (report.committed.index, Some(report));
         context.has_stayed_up |= link.has_stayed_up() && self.rejoin.phase == Phase::Joined;

@@ -1,7 +1,7 @@
 //! A busy leader's pulse: its promise to send each follower something at least every other beat, so that a short silence
 //! means something. Entries keep the promise as well as pulses do, and a kernel with little to do makes none.
 //!
-//! A leader with nothing in hand naps through the beat between. Its pulse then always asks for an answer.
+//! A leader with nothing in hand naps until a pulse is due. That pulse then always asks for an answer.
 
 use super::Running;
 use crate::{
@@ -14,8 +14,6 @@ use crate::{
 const STEADY_TICKS: u32 = 4;
 /// From then on a tick that brings none undoes this many that did, and it is steady until none is left.
 const LULL_WEIGHT: u32 = 2;
-/// Pulses outlast the promise by this long, to take it back.
-const RETRACTING_TICKS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Traffic {
@@ -23,8 +21,8 @@ pub(super) struct Traffic {
     /// These stand still while the kernel is held up, or has no leader.
     busy_ticks: u32,
     is_steady: bool,
+    /// Pulses outlast the promise by a few ticks, for a copy that does not report whether it has heard that taken back.
     pulsing_ticks: u32,
-    pub is_napping: bool,
 }
 
 impl Running {
@@ -42,6 +40,7 @@ impl Running {
 
     /// At each tick.
     pub(super) fn measure_traffic(&mut self) {
+        let are_all_calm = self.are_all_calm();
         let (traffic, raft) = (&mut self.traffic, &self.node.raft);
         let last_index = raft.raft_log.last_index();
         if std::mem::replace(&mut traffic.last_index, last_index) != last_index {
@@ -51,8 +50,11 @@ impl Running {
                 if traffic.is_steady { traffic.busy_ticks.saturating_sub(LULL_WEIGHT) } else { 0 };
         }
         traffic.is_steady = traffic.busy_ticks >= if traffic.is_steady { 1 } else { STEADY_TICKS };
-        traffic.pulsing_ticks =
-            if traffic.is_steady { 1 + RETRACTING_TICKS } else { traffic.pulsing_ticks.saturating_sub(1) };
+        traffic.pulsing_ticks = match (traffic.is_steady, are_all_calm) {
+            (true, _) => STEADY_TICKS,
+            (false, true) => 0,
+            (false, false) => traffic.pulsing_ticks.saturating_sub(1),
+        };
     }
 
     /// The other voters.
@@ -72,10 +74,9 @@ impl Running {
         heard_at_beat.map_or(0, |beat| (context.beat - beat).saturating_sub(1))
     }
 
-    fn may_nap(&self, context: &Context) -> bool {
+    pub(super) fn may_nap(&self, context: &Context) -> bool {
         let raft = &self.node.raft;
         self.is_pulsing()
-            && context.beat.is_multiple_of(NAP_BEATS)
             && raft.raft_log.committed == raft.raft_log.last_index()
             && self.unsynced.is_empty()
             && !self.sparing.has_many_rounds()
@@ -85,24 +86,35 @@ impl Running {
             && self.unheard_beats(context) < NAP_BEATS
     }
 
+    pub(super) fn pulse_due_at_beat(&self) -> u64 {
+        self.followers().map(|(_, link)| link.led_at_beat).min().unwrap_or(0) + NAP_BEATS
+    }
+
     /// At each beat.
     pub(super) fn pulse(&mut self, context: &mut Context, is_tick: bool) {
-        self.traffic.is_napping = self.may_nap(context);
-        if !self.is_pulsing() {
+        if !self.leads() {
             return;
         }
-        let is_answered = self.unheard_beats(context) < NAP_BEATS;
-        let unheard_beats = self.unheard_beats(context).max(self.traffic.is_napping.into());
-        let pulse =
-            Pulse { term: self.node.raft.term, is_promised: self.has_steady_traffic(), unheard_beats };
-        let carries_report = is_tick && !self.are_all_calm();
-        let due = self.followers().filter(|(_, link)| {
-            carries_report || unheard_beats > 0 || link.appended_at_beat + 1 < context.beat
-        });
-        for copy in due.map(|(&copy, _)| copy).collect::<Vec<_>>() {
-            let may_wait = self.grant_leeway(context, copy, is_answered, &[]);
+        let (is_pulsing, is_promised) = (self.is_pulsing(), self.has_steady_traffic());
+        let unheard_beats = if is_pulsing { self.unheard_beats(context) } else { 0 };
+        let is_for_all = unheard_beats > 0 || (is_tick && !self.are_all_calm());
+        let is_due = |link: &Link| {
+            link.expects_pulses != is_promised
+                || (is_pulsing
+                    && (is_for_all || link.is_alerted || context.beat >= link.led_at_beat + NAP_BEATS))
+        };
+        let pulse = Pulse {
+            term: self.node.raft.term,
+            is_promised,
+            unheard_beats: unheard_beats.max(self.may_nap(context).into()),
+        };
+        for copy in Vec::from_iter(self.followers().filter(|(_, link)| is_due(link)).map(|(&copy, _)| copy)) {
+            let may_wait = self.grant_leeway(context, copy, unheard_beats < NAP_BEATS, &[]);
             let envelope = Envelope { may_wait, ..self.envelope(context, copy, Body::Pulse(pulse)) };
             context.post(&envelope);
+            self.links.entry(copy).and_modify(|link| {
+                (link.expects_pulses, link.is_alerted) = (is_promised, unheard_beats >= NAP_BEATS)
+            });
         }
     }
 

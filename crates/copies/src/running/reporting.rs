@@ -106,6 +106,7 @@ impl Running {
             arrival: self.receiving.arrival().filter(|it| it.lineage == self.lineage).cloned(),
             vouches: self.vouches(),
             is_calm: self.calm.told,
+            expects_pulses: self.has_busy_leader(),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
         self.links.entry(copy).and_modify(|link| link.reported_at_tick = context.tick);

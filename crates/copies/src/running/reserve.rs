@@ -49,7 +49,7 @@ impl Running {
         let (Some(link), Some(progress)) = (self.links.get_mut(&copy), self.node.raft.prs().get(copy)) else {
             return false;
         };
-        link.led_at_tick = context.tick;
+        link.led_at_beat = context.beat;
         let leeway = &mut link.leeway;
         leeway.rounds += entries.len() as u64;
         leeway.bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();

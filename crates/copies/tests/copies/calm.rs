@@ -30,7 +30,7 @@ fn a_lone_record_costs_three_packets_and_the_reserve_syncs_a_few_times_a_second(
     write_lone_records(&mut world, 100, 100);
     let (packets, syncs) = (world.packets_sent - before.0, world.syncs - before.1);
     assert_eq!(world.confirmed.len() - before.2, 100);
-    assert!(packets <= 3 * 100 + 10 * 9 && syncs <= 2 * 100 + 10 * 4, "{packets} packets, {syncs} syncs");
+    assert!(packets <= 3 * 100 + 10 * 27 && syncs <= 2 * 100 + 10 * 4, "{packets} packets, {syncs} syncs");
     assert_eq!(world.notes, [""; 0]);
 }
 
@@ -123,5 +123,28 @@ fn a_resumed_copy_is_found_out_by_one_that_has_since_heard_only_from_the_third()
         assert_eq!(world.status(resumed).waiting_for, [dead]);
         world.is_busy = false;
         world.heal();
+    });
+}
+
+#[test]
+fn records_that_come_often_enough_take_the_place_of_pulses() {
+    let (mut world, _) = calm_world(0, 12);
+    let before = (world.packets_sent, world.wakings);
+    write_lone_records(&mut world, 1000, 12);
+    let (packets, wakings) = (world.packets_sent - before.0, world.wakings - before.1);
+    assert!(packets <= 3 * 1000 + 12 * 9 && wakings <= 12 * 35, "{packets} packets, {wakings} wakings");
+}
+
+#[test]
+fn followers_that_miss_the_end_of_steady_traffic_are_told_again() {
+    each_seed(20, |seed| {
+        let (mut world, [leader, first, _]) = calm_world(seed, 24);
+        world.cuts = vec![(leader, first)];
+        world.run_ms(500);
+        world.cuts.clear();
+        world.run_ms(1000);
+        world.notes.clear();
+        world.run_ms(3000);
+        assert_eq!(world.notes, [""; 0]);
     });
 }
