@@ -62,6 +62,7 @@ impl Envelope {
                 &report.arrival,
                 end,
                 report.vouches,
+                report.stored_format,
                 aside,
                 (report.is_calm, report.expects_pulses),
             )),
@@ -98,7 +99,7 @@ impl Envelope {
         (envelope.stamp.exchanges, envelope.echo.exchanges) = take(&mut rest);
         envelope.format = least_format.saturating_add(take(&mut rest));
         if let Body::Report(report) = &mut envelope.body {
-            report.vouches = take(&mut rest);
+            (report.vouches, report.stored_format) = (take(&mut rest), take(&mut rest));
         }
         (envelope.may_wait, envelope.hearsay) = take(&mut rest);
         if let Body::Report(report) = &mut envelope.body {
@@ -252,6 +253,9 @@ pub(crate) struct Report {
     /// It has finished listening, or its store is as a clean stop left it. It follows the sender's format.
     #[serde(skip)]
     pub vouches: bool,
+    /// Its store's, so it ignores any program that reads less. It follows that. Earlier releases leave it at zero.
+    #[serde(skip)]
+    pub stored_format: u32,
     /// It needs no report at each tick. It follows the hearsay.
     #[serde(skip)]
     pub is_calm: bool,

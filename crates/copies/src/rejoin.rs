@@ -132,6 +132,10 @@ impl Rejoin {
         }
     }
 
+    pub fn forget(&mut self, copy: u64) {
+        self.heard.remove(&copy);
+    }
+
     /// The other copies: those that are wanted, and the members by the most recent log. An old disk may name members
     /// that have since left, or lack those that have joined.
     fn others(&self, own: &Own) -> BTreeSet<u64> {

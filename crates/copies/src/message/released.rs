@@ -46,6 +46,7 @@ fn report(trouble: Trouble) -> Body {
         past: None,
         arrival: None,
         vouches: false,
+        stored_format: 0,
         is_calm: false,
         expects_pulses: false,
     }))

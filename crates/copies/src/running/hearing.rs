@@ -194,6 +194,9 @@ impl Running {
             .kept_pledge
             .take_if(|pledge| !self.bears_out(pledge) || self.history.is_outside_pair(from));
         let holds = lineage.filter(|_| report.last.index > 0);
+        if holds.is_some() && self.lineage.is_none_or(|ours| holds == Some(ours)) && self.awaits_filling() {
+            self.heed_format(report.stored_format.min(context.config.format))?;
+        }
         // A store of another history says nothing of this one's, so that copy might as well be dead.
         if holds.zip(self.lineage).is_none_or(|(theirs, ours)| theirs == ours) {
             self.rejoin.hear(from, &report, holds);

@@ -95,6 +95,19 @@ impl Running {
         context.config.may_found && !lower.any(|standing| standing.may_found)
     }
 
+    /// For an empty store, which hears of one that could fill it. It shuts out the programs that this one does, and forgets
+    /// what they have said. No leader would ever clear their marks.
+    pub(super) fn heed_format(&mut self, format: u32) -> Result<()> {
+        if format > self.store().format() {
+            self.store().raise_format(format)?;
+            for (&copy, link) in self.links.iter_mut().filter(|(_, link)| link.format < format) {
+                (link.holds, link.is_empty, link.report) = (None, false, None);
+                self.rejoin.forget(copy);
+            }
+        }
+        Ok(())
+    }
+
     /// For an empty store.
     pub(super) fn take_lineage(&mut self, context: &mut Context, theirs: Option<Lineage>) -> Result<()> {
         (self.lineage, self.has_founded) = (theirs.or_else(|| Some(found(context))), theirs.is_none());

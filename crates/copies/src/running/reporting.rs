@@ -105,6 +105,7 @@ impl Running {
             }),
             arrival: self.receiving.arrival().filter(|it| it.lineage == self.lineage).cloned(),
             vouches: self.vouches(),
+            stored_format: store.format(),
             is_calm: self.calm.told,
             expects_pulses: self.has_busy_leader(),
         };

@@ -145,3 +145,34 @@ fn no_program_leads_that_cannot_read_what_was_confirmed_however_copies_are_upgra
         (1..=copies).for_each(|copy| lead_at(&mut world, copy));
     });
 }
+
+#[test]
+fn the_copied_files_of_a_machine_that_is_refused_do_not_make_a_refill_a_backup() {
+    each_seed(12, |seed| {
+        let copies = 3 + seed % 2;
+        let mut world = of_the_earlier_program(copies, seed);
+        let old = world.machine(3).disk.copy();
+        for copy in 1..=copies {
+            upgrade(&mut world, copy);
+            world.heal();
+        }
+        world.run_ms(500);
+        world.swap_disk(3, old);
+        start_as(&mut world, 3, EARLIER);
+        world.run_ms(65_000);
+        assert_eq!(world.voters(1).len(), if copies == 3 { 2 } else { 4 });
+
+        world.told_copied.clear();
+        world.swap_disk(2, SimDisk::new(seed));
+        // Either may be the first that the empty one hears.
+        world.machine(if seed % 4 < 2 { 1 } else { 3 }).delay_us = 20_000;
+        if copies == 3 {
+            upgrade(&mut world, 1);
+        }
+        world.start(2);
+        world.run_ms(10_000);
+        world.confirm_more();
+        lead_at(&mut world, 2);
+        assert!(!world.told_copied.contains(&true), "{:?}", world.told_copied);
+    });
+}
