@@ -35,8 +35,8 @@ pub type InHand = [Option<u64>; 2];
 pub(crate) enum Rest {
     /// At the next beat: it leads under steady traffic, or may soon have to act on a leader's silence.
     Alert,
-    /// At this beat or the next tick, and it counts the beats meanwhile: it leads under steady traffic, but has nothing
-    /// in hand. Each record puts that beat off.
+    /// At this beat or the next tick, and it counts the beats meanwhile: it leads under steady traffic, and nothing
+    /// holds it up. Each record puts that beat off.
     Napping(u64),
     /// At the next tick, but it counts the beats meanwhile, so that it knows in which one its leader fell silent.
     Dozing,

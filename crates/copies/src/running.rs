@@ -320,7 +320,7 @@ impl Running {
         match self.has_joined() && self.is_watchful(context) {
             true if self.may_doze(context) => Rest::Dozing,
             false if !self.is_pulsing() => Rest::Asleep,
-            false if self.may_nap(context) => Rest::Napping(self.pulse_due_at_beat()),
+            false if self.may_nap(context) => Rest::Napping(self.pulse_due_at_beat(context)),
             _ => Rest::Alert,
         }
     }

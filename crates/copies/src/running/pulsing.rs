@@ -1,7 +1,7 @@
 //! A busy leader's pulse: its promise to send each follower something at least every other beat, so that a short silence
 //! means something. Entries keep the promise as well as pulses do, and a kernel with little to do makes none.
 //!
-//! A leader with nothing in hand naps until a pulse is due. That pulse then always asks for an answer.
+//! A leader that is held up by nothing naps until a pulse is due. That pulse then always asks for an answer.
 
 use super::Running;
 use crate::{
@@ -62,23 +62,26 @@ impl Running {
         self.links.iter().filter(|(copy, _)| self.history.current.voters.contains(copy))
     }
 
-    /// For how many whole beats this leader has heard from too few other voters to commit.
-    pub(super) fn unheard_beats(&self, context: &Context) -> u64 {
+    /// When this leader had last heard from enough other voters to commit.
+    fn answered_at_beat(&self, context: &Context) -> Option<u64> {
         let latest = self.followers().filter_map(|(_, link)| link.heard_at_beat).max();
         let heard = |(&copy, link): (_, &Link)| {
             if self.may_be_writing(context, copy) { latest } else { link.heard_at_beat }
         };
         let mut beats = Vec::from_iter(self.followers().filter_map(heard));
         beats.sort_unstable();
-        let heard_at_beat = beats.into_iter().rev().take(self.history.current.helpers()).next_back();
-        heard_at_beat.map_or(0, |beat| (context.beat - beat).saturating_sub(1))
+        beats.into_iter().rev().take(self.history.current.helpers()).next_back()
+    }
+
+    /// For how many whole beats it has not.
+    pub(super) fn unheard_beats(&self, context: &Context) -> u64 {
+        self.answered_at_beat(context).map_or(0, |beat| (context.beat - beat).saturating_sub(1))
     }
 
     pub(super) fn may_nap(&self, context: &Context) -> bool {
         let raft = &self.node.raft;
         self.is_pulsing()
-            && raft.raft_log.committed == raft.raft_log.last_index()
-            && self.unsynced.is_empty()
+            && self.sparing.awaited_us(context.now_us) < context.beat_us()
             && !self.sparing.has_many_rounds()
             && !self.health.is_watching_kernel()
             && self.request.is_none()
@@ -86,8 +89,13 @@ impl Running {
             && self.unheard_beats(context) < NAP_BEATS
     }
 
-    pub(super) fn pulse_due_at_beat(&self) -> u64 {
-        self.followers().map(|(_, link)| link.led_at_beat).min().unwrap_or(0) + NAP_BEATS
+    pub(super) fn pulse_due_at_beat(&self, context: &Context) -> u64 {
+        self.followers()
+            .map(|(_, link)| link.led_at_beat)
+            .chain(self.answered_at_beat(context))
+            .min()
+            .unwrap_or(0)
+            + NAP_BEATS
     }
 
     /// At each beat.

@@ -32,9 +32,9 @@ pub(crate) struct Leeway {
 }
 
 impl Running {
-    /// The follower that need not answer now.
+    /// The follower that need not answer now. It takes both to show that a stopped kernel is waiting for its disk.
     pub(super) fn reserve(&self, context: &Context) -> Option<u64> {
-        self.later_follower(context).filter(|_| self.is_at_ease())
+        self.later_follower(context).filter(|_| self.is_at_ease() && !self.health.is_watching_kernel())
     }
 
     /// For each append, heartbeat and pulse, with the entries that it has. Returns whether its answer may wait.
