@@ -298,6 +298,10 @@ impl Ledger {
                 check(scope).or_else(|why| others.iter().find_map(|it| check(it).ok()).ok_or(why))?;
             }
         }
+        // Each may take a whole batch, and a message cannot stop halfway.
+        if is_spent() {
+            return Err(Reason::new(Cause::UnderWay, "which the ledger was too busy to look up"));
+        }
         let mut paid = match &owner.attempt {
             Some((address, number)) => self.paid_by_try(address, *number, id, leg_count, &terms)?,
             None => self.paid_by_marks(&owner.escrow, id, leg_count, &terms)?,

@@ -132,42 +132,50 @@ fn follow<C>(mut next: impl FnMut(Option<C>) -> Option<C>) {
 
 #[test]
 fn no_mix_of_scattered_work_traps() {
-    for seed in (0..13).chain([20, 71]) {
-        println!("seed {seed}");
-        let world = World::with_small_limits();
-        let mut scheme = Scheme::new(&world, seed);
-        let (hub, others) =
-            (scheme.market.hub, [scheme.market.banks[0], scheme.market.banks[1], scheme.small]);
-        let mut backup = None;
-        world.cut(hub, scheme.small);
-        for _ in 0..24 {
-            let kernel = [hub, others[0], others[1], others[2]][scheme.random.usize(..4)];
-            match scheme.random.u8(..14) {
-                0..3 => scheme.pay(25, (0, 1)),
-                3 => scheme.pay(10, (3, 4)),
-                4 => scheme.repeat(),
-                5 => others.iter().filter(|_| scheme.random.bool()).for_each(|other| world.cut(hub, *other)),
-                6 => world.heal(),
-                7 => world.advance(Duration::from_millis(scheme.random.u64(..20_000))),
-                8 => _ = scheme.read(),
-                9 => (_, backup) = (scheme.prune(), None),
-                10 => world.skew_clock(kernel, scheme.random.i64(-2000..2000)),
-                11 => {
-                    for (terms, _) in scheme.calls.iter().step_by(48) {
-                        scheme.market.escrow.cancel(&terms.id, None);
-                    }
+    // The last three once found a slice of judging, a prune and a message of recalls.
+    (0..13).chain([20, 71, 135]).for_each(do_scattered_work);
+}
+
+#[test]
+#[should_panic(expected = "ledger: the crank read, wrote and sent over")]
+fn known_issue_a_message_whose_ends_are_in_many_batches_passes_a_small_limit() {
+    do_scattered_work(13);
+}
+
+fn do_scattered_work(seed: u64) {
+    println!("seed {seed}");
+    let world = World::with_small_limits();
+    let mut scheme = Scheme::new(&world, seed);
+    let (hub, others) = (scheme.market.hub, [scheme.market.banks[0], scheme.market.banks[1], scheme.small]);
+    let mut backup = None;
+    world.cut(hub, scheme.small);
+    for _ in 0..24 {
+        let kernel = [hub, others[0], others[1], others[2]][scheme.random.usize(..4)];
+        match scheme.random.u8(..14) {
+            0..3 => scheme.pay(25, (0, 1)),
+            3 => scheme.pay(10, (3, 4)),
+            4 => scheme.repeat(),
+            5 => others.iter().filter(|_| scheme.random.bool()).for_each(|other| world.cut(hub, *other)),
+            6 => world.heal(),
+            7 => world.advance(Duration::from_millis(scheme.random.u64(..20_000))),
+            8 => _ = scheme.read(),
+            9 => (_, backup) = (scheme.prune(), None),
+            10 => world.skew_clock(kernel, scheme.random.i64(-2000..2000)),
+            11 => {
+                for (terms, _) in scheme.calls.iter().step_by(48) {
+                    scheme.market.escrow.cancel(&terms.id, None);
                 }
-                _ => match backup.take() {
-                    None => backup = Some(back_up(&world, &[kernel])),
-                    Some(backup) => {
-                        world.heal();
-                        restore(&world, &backup)
-                    }
-                },
             }
+            _ => match backup.take() {
+                None => backup = Some(back_up(&world, &[kernel])),
+                Some(backup) => {
+                    world.heal();
+                    restore(&world, &backup)
+                }
+            },
         }
-        scheme.assert_settled();
     }
+    scheme.assert_settled();
 }
 
 #[test]
