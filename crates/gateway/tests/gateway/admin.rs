@@ -7,7 +7,7 @@ use vatkeep_client::Code;
 use vatkeep_gateway::{BindError, Gateway, Input, Role};
 use vatkeep_kernel::{
     Reply, Request,
-    admin::{AdminError, Answer, Command},
+    admin::{AdminError, Answer, Command, SEND_THE_MODULE},
 };
 
 use crate::stage::{Stage, TARGET, config};
@@ -22,7 +22,11 @@ async fn a_deploy_carries_its_module_even_through_a_very_long_path() {
 
     let (admin, module) = (stage.admin.clone(), vec![7; 1 << 20]);
     let reply = Reply::Admin(Ok(Answer::Url(TARGET.0)).into());
-    let (root, request) = tokio::join!(admin.deploy("ledger", &module, &()), stage.answer(reply));
+    let kernel = async {
+        stage.answer(Reply::Admin(Err(AdminError(SEND_THE_MODULE.into())).into())).await;
+        stage.answer(reply).await
+    };
+    let (root, request) = tokio::join!(admin.deploy("ledger", &module, &()), kernel);
     assert_eq!(root, Ok(TARGET));
     let Request::By(by) = request else { panic!("expected an operator") };
     let Request::Admin(command) = by.1 else { panic!("expected a command") };
