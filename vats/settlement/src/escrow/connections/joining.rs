@@ -28,6 +28,8 @@ const BOOK_LOOKS: u32 = 9;
 const DISCONNECTED: &str = "it has been disconnected";
 const RESTORED: &str = "the escrow was restored; `connect` again once it has heard from its directory";
 
+/// A ledger's address, and the `join` that is on its way there, with its mark.
+type Joining = Result<(String, (u64, Promise<Welcome>)), String>;
 /// A ledger's address, and its answer there.
 type Met = Result<(String, Welcome), String>;
 
@@ -59,7 +61,7 @@ async fn join_ledgers(
         ledgers.iter().map(|(name, mandate)| escrow.connections.ask(name, *mandate)).collect()
     });
     wait(&Vec::from_iter(asked.iter().map(|it| it.address)), patience).await;
-    let joins: Vec<Result<(String, (u64, Promise<Welcome>)), String>> = this.update(|escrow| {
+    let joins: Vec<Joining> = this.update(|escrow| {
         let identity = escrow.party().read(Party::identity);
         let join = |((name, mandate), asked): (&(String, _), &Asked)| {
             if asked.address.settled().is_none() {
@@ -84,9 +86,8 @@ async fn join_ledgers(
     });
     wait(&Vec::from_iter(joins.iter().flatten().map(|(_, (_, welcome))| *welcome)), patience).await;
     let met: Vec<Met> = this.update(|escrow| {
-        let meet = |(((name, mandate), asked), join): ((&(String, _), &Asked), _)| -> Met {
-            let (address, join @ (_, welcome)): (String, (u64, Promise<Welcome>)) =
-                Result::<_, String>::clone(join)?;
+        let meet = |(((name, mandate), asked), joining): ((&(String, _), &Asked), &Joining)| -> Met {
+            let (address, join @ (_, welcome)) = joining.clone()?;
             if welcome.settled().is_none() {
                 escrow.connections.note_unanswered(name, *mandate, &Asked { join: Some(join), ..*asked });
             }
