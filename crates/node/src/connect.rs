@@ -70,6 +70,8 @@ impl Connection {
 pub(crate) struct Manner {
     /// The connection counts only once the other end has taken it up.
     pub is_offer: bool,
+    /// A muster wants only a hello.
+    pub is_asking: bool,
     /// The other end may have any key, and is only supposed to be the member.
     pub is_for_charter: bool,
     /// Where the member has lately proved its key and then refused a link, as a fenced process does. These count only if
@@ -136,7 +138,7 @@ impl Connector {
 
     async fn dial_address(
         &self,
-        Manner { is_offer, is_for_charter, taken, if_untaken, .. }: Manner,
+        Manner { is_offer, is_asking, is_for_charter, taken, if_untaken, .. }: Manner,
         member: KernelId,
         target: SocketAddr,
     ) -> io::Result<Connection> {
@@ -154,9 +156,13 @@ impl Connector {
         };
         let _taken = taken.upgrade();
         let unused_name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
-        let config = if is_offer { &self.members.offering } else { &self.members.client };
-        let connector =
-            TlsConnector::from(if is_for_charter { &self.members.for_charter } else { config }.clone());
+        let config = match () {
+            () if is_for_charter => &self.members.for_charter,
+            () if is_offer => &self.members.offering,
+            () if is_asking => &self.members.asking,
+            () => &self.members.client,
+        };
+        let connector = TlsConnector::from(config.clone());
         let mut stream = connector.connect(unused_name, prepare(connected)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         let mut connection = self.identify(stream.into(), is_for_charter.then_some(member))?;

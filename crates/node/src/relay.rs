@@ -12,7 +12,10 @@ use std::{
     time::Duration,
 };
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    net::{RecvFlags, recv},
+};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{
@@ -37,6 +40,8 @@ use crate::{
 pub(crate) const PREFACE: [u8; 8] = *b"vatkr\n\x01\x00";
 /// The head start of a direct connection. A follower has given up a dead leader by then.
 pub(crate) const HEAD_START: Duration = Duration::from_secs(1);
+/// A muster's question waits this many. Its leader is most likely late for having hundreds, and a relay would double them.
+const ASKERS_HEAD_STARTS: u32 = 3;
 /// Between the starts of two relays. Each costs the leader a handshake, and it may be late only because it has too many.
 const RELAY_GAP: Duration = Duration::from_millis(3);
 const BUFFER_BYTES: usize = 16 << 10;
@@ -115,6 +120,7 @@ impl Shared {
     /// What to answer a peer's dial with, if at all. A follower leaves it waiting, and answers once it is elected, or
     /// once the leader has had its head start and the peer is still there.
     pub async fn admit_peer(&self, socket: &TcpStream) -> Option<Connector> {
+        let mut head_starts = 0;
         loop {
             let lead = self.relays.lead();
             if lead == Lead::Here {
@@ -126,7 +132,9 @@ impl Shared {
             if !is_open(socket) {
                 return None;
             }
-            if !has_moved {
+            head_starts += u32::from(!has_moved);
+            let can_wait = || lead != Lead::Unknown && head_starts < ASKERS_HEAD_STARTS && is_asking(socket);
+            if !has_moved && !can_wait() {
                 return (lead != Lead::Unknown && self.relays.take_turn(|| is_open(socket)).await)
                     .then(|| self.relays_connector());
             }
@@ -265,6 +273,11 @@ impl Shared {
             }
         }
     }
+}
+
+fn is_asking(socket: &TcpStream) -> bool {
+    let mut first = [0; 1024];
+    recv(socket, &mut first, RecvFlags::PEEK).is_ok_and(|(length, _)| crate::tls::is_asking(&first[..length]))
 }
 
 fn is_open(socket: &TcpStream) -> bool {

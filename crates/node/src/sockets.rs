@@ -107,7 +107,8 @@ impl Sockets {
 
     pub fn dial(&mut self, engine: &Engine, peer: KernelId) {
         // A muster has stopped waiting by the time that the followers would be sent.
-        if engine.wants(peer) {
+        let is_asking = !engine.wants(peer);
+        if !is_asking {
             self.summons.note_dial(&self.shared, peer);
         }
         let Attempts { tasks: attempts, taken, newest } = self.attempts.entry(peer).or_default();
@@ -122,7 +123,8 @@ impl Sockets {
         let refused_at = self.refused_at.get(&peer).cloned().unwrap_or_default();
         let mailbox = engine.musters(peer).then(|| self.shared.mailbox.clone());
         let if_untaken = mailbox.map(|it| Arc::new(move || it.tell(KernelInput::DialIsUntaken(peer))) as _);
-        let manner = Manner { refused_at, taken: Arc::downgrade(taken), if_untaken, ..Manner::default() };
+        let manner =
+            Manner { is_asking, refused_at, taken: Arc::downgrade(taken), if_untaken, ..Manner::default() };
         attempts.push(spawn_dial(&self.shared, peer, manner, move |dialled| {
             Some(KernelInput::Dialled(peer, dialled))
         }));

@@ -138,7 +138,9 @@ impl Asking {
             let took_us = now_us - began_us;
             self.untaken.take_if(|untaken| untaken.contains(&member));
             self.least_us = Some(self.least_us.map_or(took_us, |least_us| least_us.min(took_us)));
-            self.typical_us = (7 * self.typical_us + took_us) / 8;
+            // A queue must be noticed before it has grown.
+            let weight = if took_us > self.typical_us { 2 } else { 8 };
+            self.typical_us = ((weight - 1) * self.typical_us + took_us) / weight;
             self.kept_us = (TYPICALS * self.typical_us).clamp(LEAST_KEPT_US, MOST_KEPT_US);
             self.earned_places += 1;
         }

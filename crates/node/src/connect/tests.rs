@@ -160,3 +160,21 @@ async fn a_handshake_takes_one_round_trip_with_the_cheapest_key_exchange() {
         (Some(rustls::HandshakeKind::Full), Some(rustls::NamedGroup::X25519))
     );
 }
+
+#[tokio::test]
+async fn a_musters_question_is_known_by_its_first_bytes_and_agrees_on_the_usual_protocol() {
+    let pair = pair([true; 2], |_| Names::system());
+    for is_asking in [true, false] {
+        let (manner, follower) = (Manner { is_asking, ..Manner::default() }, listen(loopback()).unwrap());
+        let addresses = [follower.local_addr().unwrap().to_string()];
+        let read = async {
+            let (socket, mut first) = (follower.accept().await.unwrap().0, [0; 1024]);
+            let length = socket.peek(&mut first).await.unwrap();
+            crate::tls::is_asking(&first[..length])
+        };
+        assert_eq!(tokio::join!(read, pair.dialler.dial_in(&manner, IDS[1], &addresses)).0, is_asking);
+
+        let connection = pair.dialler.dial_in(&manner, IDS[1], &[pair.address.to_string()]).await.unwrap();
+        assert!(connection.protocol == Protocol::NEWEST && !connection.is_offer);
+    }
+}
