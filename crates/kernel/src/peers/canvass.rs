@@ -40,6 +40,9 @@ type For = Option<PairId>;
 pub(super) struct Canvass {
     /// Ended pairs whose pins are kept.
     kept: Vec<PairId>,
+    /// Those whose first round waits for the sweeps of other pairs. Each of those would begin it again, and a round makes every
+    /// member call the roll of its links.
+    early: Vec<PairId>,
     /// Members that have yet to answer, and the key of our last question to each.
     unheard: BTreeMap<(KernelId, For), Option<(PairId, u64)>>,
     /// Who has answered in this round, and in the one before, each with the retired members that its answer named.
@@ -148,16 +151,18 @@ impl PairStep<'_> {
     /// The pair has ended, and all that it held is among its pins. Earlier answers may be from before its end.
     pub(super) fn keep_pins(&mut self, pair: PairId) {
         let row = &self.peers[pair].row;
-        if row.held == 0 && !row.keeps_claims() {
-            return;
+        let has_pins = row.held > 0 || row.keeps_claims();
+        if has_pins && row.has_lost_our_incarnation() {
+            self.release_pins(pair);
+        } else if has_pins && !self.peers.canvass.early.contains(&pair) {
+            self.peers.canvass.early.push(pair);
         }
-        if row.has_lost_our_incarnation() {
-            return self.release_pins(pair);
+        let Canvass { kept, early, .. } = &mut self.peers.canvass;
+        if !early.is_empty() && (self.peers.unswept.is_empty() || !kept.is_empty()) {
+            kept.retain(|other| !early.contains(other));
+            kept.append(early);
+            self.begin_round(None);
         }
-        if !self.peers.canvass.kept.contains(&pair) {
-            self.peers.canvass.kept.push(pair);
-        }
-        self.begin_round(None);
     }
 
     /// A peer that has left the roster keeps its tables, and may return with claims.

@@ -786,3 +786,29 @@ fn known_issue_a_lost_givers_holds_stay_while_a_kernel_lists_a_home_that_never_a
 fn known_issue_a_reference_dies_if_its_home_retires_the_only_member_that_lists_its_taker() {
     assert_eq!(lose_a_giver_before_the_home_adds_the_taker::<3>(true), FULFILLED, "the reference died");
 }
+
+#[test]
+fn members_are_not_asked_about_a_lost_peer_while_the_sweep_of_another_would_have_them_asked_again() {
+    let (mut world, [home, large, small, _]) = World::of(1);
+    world.share_object(home, small);
+    let (root, keep) = (world.introduce(large, home), world.keeping());
+    for _ in 0..20 {
+        world.crank(home, move |vat| {
+            let (root, objects) = (vat.get(root), Vec::from_iter((0..200).map(|_| vat.create(&[]))));
+            vat.call(root, "keep", &objects, keep);
+        });
+    }
+    world.run_until_quiet();
+    retire_rogue(&mut world);
+    let has_job = |world: &mut World, text: &str| {
+        world.status(home.kernel).is_some_and(|status| status.jobs.iter().any(|job| job.what.contains(text)))
+    };
+
+    for lost in [small, large] {
+        world.order_retirement(home.kernel, lost.kernel);
+    }
+
+    assert!(world.run_until(60_000, |world| has_job(world, "keeping what a lost peer held")));
+    assert!(!has_job(&mut world, "clearing incarnation"));
+    assert!(world.run_until(60_000, |world| !has_job(world, "keeping what a lost peer held")));
+}
