@@ -40,7 +40,7 @@ impl Runner {
 impl Vm for Runner {
     fn load(&mut self, code: CodeId, module: &[u8]) -> Result<(), String> {
         self.sandbox.load(code, module)?;
-        self.copies.iter().for_each(|copies| copies.share_module(module));
+        self.copies.iter().for_each(|copies| copies.share_module(code, module));
         Ok(())
     }
 

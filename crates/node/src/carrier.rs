@@ -30,7 +30,6 @@ pub(crate) use self::{loan::Loan, readers::Readers, wire::Wire};
 use crate::{
     CopyMember, PublicKey,
     connect::{Connection, Connector, HANDSHAKE_TIMEOUT, Stream, accept_forever},
-    outlets::MODULE,
     relay,
     shared::{Shared, lock},
 };
@@ -161,7 +160,7 @@ impl Ends {
         };
         tokio::select! {
             () = switched => wire.retire(),
-            () = modules.drain(|module| wire.send(MODULE, module)) => {}
+            () = modules.drain(|kind, message| wire.send(kind, message)) => {}
             () = self.keep(&wire, key) => {}
         }
         wire.is_retired().then_some(wire)

@@ -14,9 +14,11 @@ use std::{
 
 use bytes::Bytes;
 use tokio::sync::watch;
+use vatkeep_abi::CodeId;
 use vatkeep_copies::Packets;
 
-use self::modules::{Backlog, keep_newest};
+pub(crate) use self::modules::Word;
+use self::modules::{Backlog, Module, keep_newest};
 use crate::{PublicKey, carrier::Wire, shared::lock};
 
 pub(crate) const RAFT: u8 = 0;
@@ -28,7 +30,7 @@ const RIDDLE: [u8; 10] = [0xff; 10];
 #[derive(Clone, Default)]
 pub(crate) struct Outlets {
     by_number: Arc<Mutex<BTreeMap<u64, Pair>>>,
-    modules: Arc<Mutex<VecDeque<Bytes>>>,
+    modules: Arc<Mutex<VecDeque<Module>>>,
     /// The key that each copy last said that it has.
     pub keys: watch::Sender<BTreeMap<u64, PublicKey>>,
 }
@@ -147,11 +149,18 @@ impl Outlets {
         wires.into_iter().flatten().flatten().for_each(|wire| wire.flush());
     }
 
+    /// For the answer to an offer of a module.
+    pub fn hear_answer(&self, wire: &Arc<Wire>, answer: Word) {
+        let pairs = lock(&self.by_number);
+        let pair = pairs.get(&wire.copy).filter(|pair| is(wire, &pair.dialled));
+        pair.and_then(|pair| pair.modules.as_ref()).inspect(|backlog| backlog.hear(answer));
+    }
+
     /// Has the other copies compile a module that the leader is about to run.
-    pub fn share_module(&self, module: &[u8]) {
+    pub fn share_module(&self, code: CodeId, module: &[u8]) {
         let mut modules = lock(&self.modules);
-        if modules.iter().all(|kept| kept != module) {
-            let module = Bytes::copy_from_slice(module);
+        if modules.iter().all(|(kept, _)| *kept != code) {
+            let module = (code, Bytes::copy_from_slice(module));
             for backlog in lock(&self.by_number).values().filter_map(|pair| pair.modules.as_ref()) {
                 backlog.push(module.clone());
             }

@@ -43,6 +43,13 @@ impl Cache {
         }
     }
 
+    /// It does not wait for a kernel that is compiling the module.
+    pub fn get(&self, engine: &Engine, code: CodeId) -> Option<Vec<u8>> {
+        let name = name_of(engine, code);
+        make_private(&self.dir).ok()?;
+        read_code(&mut File::open(self.dir.join(name.to_hex().as_str())).ok()?, &name).ok()?
+    }
+
     /// A cache that cannot be read or written, as on a full disk, costs only time.
     pub fn get_or_compile(
         &self,
@@ -97,15 +104,8 @@ impl Cache {
                 Err(fs::TryLockError::WouldBlock) => false,
                 Err(fs::TryLockError::Error(error)) => return Err(error),
             };
-            let mut contents = Vec::new();
-            file.read_to_end(&mut contents)?;
-            if let Some((checksum, code)) = contents.split_first_chunk::<32>()
-                && blake3::keyed_hash(name.as_bytes(), code) == *checksum
-            {
-                contents.drain(..checksum.len());
-                // A volume may be mounted so that reading does not do this.
-                _ = file.set_times(FileTimes::new().set_accessed(SystemTime::now()));
-                return Ok(Found::Code(contents));
+            if let Some(code) = read_code(&mut file, name)? {
+                return Ok(Found::Code(code));
             }
             if locked {
                 return Ok(Found::Missing(file));
@@ -119,6 +119,19 @@ impl Cache {
             thread::sleep(Duration::from_millis(25));
         }
     }
+}
+
+/// `None` unless it is whole.
+fn read_code(file: &mut File, name: &blake3::Hash) -> io::Result<Option<Vec<u8>>> {
+    let (mut checksum, mut code) = (Vec::new(), Vec::new());
+    file.take(blake3::OUT_LEN as u64).read_to_end(&mut checksum)?;
+    file.read_to_end(&mut code)?;
+    if blake3::keyed_hash(name.as_bytes(), &code) != checksum[..] {
+        return Ok(None);
+    }
+    // A volume may be mounted so that reading does not do this.
+    _ = file.set_times(FileTimes::new().set_accessed(SystemTime::now()));
+    Ok(Some(code))
 }
 
 /// A compiler gives way to other work, so on a busy machine it takes long. If all who wait gave up, each would take longer still.

@@ -88,6 +88,17 @@ impl Compiler {
         self.compiled(code, module).map(|_| code)
     }
 
+    /// The same for a module that is not at hand. Returns false unless this process or the cache has its code.
+    pub fn prepare_compiled(&self, code: CodeId) -> bool {
+        let turn = self.turn(code);
+        let _turn = lock(&turn);
+        let cached = || {
+            let compiled = self.load(&self.0.cache.as_ref()?.get(self.0.linker.engine(), code)?).ok()?;
+            Some(self.ready().entry(code).or_insert(compiled).clone())
+        };
+        self.get(code).or_else(cached).is_some()
+    }
+
     pub(crate) fn get(&self, code: CodeId) -> Option<Compiled> {
         self.ready().get(&code).cloned()
     }
@@ -141,8 +152,14 @@ impl Compiler {
             Some(cache) => cache.get_or_compile(engine, code, compile),
             None => compile(),
         }?;
+        self.load(&native)
+    }
+
+    /// `native` must come from [`native_code`].
+    fn load(&self, native: &[u8]) -> Result<Compiled, String> {
+        let linker = &self.0.linker;
         // SAFETY: these are the bytes that `precompile_module` gave: here, in a child, or by their checksum, for the cache.
-        let native = unsafe { Module::deserialize(engine, native) }
+        let native = unsafe { Module::deserialize(linker.engine(), native) }
             .map_err(|error| format!("the module's code cannot be loaded: {error:#}"))?;
         let linked = linker
             .instantiate_pre(&native)

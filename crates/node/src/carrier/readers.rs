@@ -26,7 +26,7 @@ use vatkeep_copies::{Inlet, ReaderSync};
 use super::wire::{Arrivals, Wire};
 use crate::{
     connect::Stream,
-    outlets::{MODULE, RAFT, is_about_wires},
+    outlets::{MODULE, RAFT, Word, is_about_wires},
     shared::{Shared, lock},
 };
 
@@ -140,9 +140,12 @@ impl Readers {
         inlet: &Inlet,
         sync: &mut Option<ReaderSync>,
     ) -> io::Result<()> {
-        let is_for_core = |&(kind, message): &(u8, &[u8])| kind == RAFT && !is_about_wires(message);
+        let is_for_core = |&(kind, message): &(u8, &[u8])| {
+            kind == RAFT && !is_about_wires(message) && Word::decode(message).is_none()
+        };
         for &(kind, message) in messages.iter().filter(|it| !is_for_core(it)) {
             match kind {
+                RAFT if let Some(word) = Word::decode(message) => self.hear_of_module(wire, word),
                 RAFT => self.shared.outlets.hear(wire, message),
                 MODULE => {
                     let (compiler, module) = (self.shared.compiler.clone(), message.to_vec());
@@ -157,6 +160,15 @@ impl Readers {
             *sync = Some(due);
         }
         Ok(())
+    }
+
+    fn hear_of_module(&self, wire: &Arc<Wire>, word: Word) {
+        let Word::Offer(code) = word else { return self.shared.outlets.hear_answer(wire, word) };
+        let (compiler, wire) = (self.shared.compiler.clone(), wire.clone());
+        self.shared.side.spawn_blocking(move || {
+            let answer = if compiler.prepare_compiled(code) { Word::Has(code) } else { Word::Lacks(code) };
+            wire.send(RAFT, answer.encode());
+        });
     }
 
     /// See [`vatkeep_copies::Post::relieve_reader`].

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::UNIX_EPOCH;
 
-use vatkeep_sandbox::Compiler;
+use vatkeep_sandbox::{Compiler, Sandbox};
 
 use crate::support::{Vat, module};
 
@@ -48,6 +48,28 @@ fn a_damaged_torn_or_misplaced_file_is_compiled_again() {
         fs::write(file, bad).unwrap();
         assert_runs(&cache, "one");
         assert!(fs::read(file).unwrap() == good);
+    }
+}
+
+#[test]
+fn a_module_is_prepared_by_its_hash_alone_only_from_a_whole_file_in_a_private_cache() {
+    let dir = tempfile::tempdir().unwrap();
+    let cache = dir.path().join("cache");
+    let started = || Compiler::new(Some(cache.clone())).unwrap();
+    let (first, code) = (started(), Compiler::new(None).unwrap().prepare(&module("", "")).unwrap());
+    assert!(!first.prepare_compiled(code) && files(&cache).is_empty());
+
+    first.prepare(&module("", "")).unwrap();
+    let later = started();
+    assert!(later.prepare_compiled(code) && Sandbox::new(later).share(code));
+
+    fs::set_permissions(&cache, Permissions::from_mode(0o777)).unwrap();
+    assert!(!started().prepare_compiled(code));
+    fs::set_permissions(&cache, Permissions::from_mode(0o700)).unwrap();
+    let (file, good) = (&files(&cache)[0], fs::read(&files(&cache)[0]).unwrap());
+    for bytes in [0, 20, 32, good.len() - 1] {
+        fs::write(file, &good[..bytes]).unwrap();
+        assert!(!started().prepare_compiled(code) && first.prepare_compiled(code));
     }
 }
 
