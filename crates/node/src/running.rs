@@ -219,7 +219,9 @@ impl Running {
 
     /// Gives the log the records that are due, once no restore could take back their revocations and pins.
     fn append_listed(&mut self, may_block: bool) {
-        self.shared.spread_revocations(self.engine.kernel().take_url_news());
+        if let Some(news) = self.engine.kernel().take_url_news() {
+            self.shared.spread_revocations(news);
+        }
         let (revocations, may_block) =
             (&self.shared.office.revocations, may_block && self.unlisted.is_empty());
         self.engine

@@ -321,7 +321,7 @@ impl Network {
     }
 
     fn commit(&mut self, kernel: Kernel) {
-        let news = self.running(kernel).take_url_news();
+        let news = self.running(kernel).take_url_news().unwrap_or_default();
         self.members[kernel.0].deeds.extend(news.deeds);
         self.members[kernel.0].doubts.extend(news.doubts);
         self.members[kernel.0].revoked.extend(news.revoked);

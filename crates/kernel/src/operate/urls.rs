@@ -20,7 +20,7 @@ use crate::{
 const IDS_IN_A_LINE: usize = 32;
 
 /// What the node remembers outside the store, for after a restore.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct UrlNews {
     pub revoked: Vec<UrlId>,
     /// See [`ENDED`].
@@ -45,9 +45,10 @@ pub struct UrlNews {
 }
 
 impl crate::Kernel {
-    /// Since the last call.
-    pub fn take_url_news(&self) -> UrlNews {
-        self.clients.url_news.take()
+    /// Since the last call. It is asked at every turn, and there is seldom any.
+    pub fn take_url_news(&self) -> Option<UrlNews> {
+        let has_any = *self.clients.url_news.borrow() != UrlNews::default();
+        has_any.then(|| self.clients.url_news.take())
     }
 
     pub fn are_urls_suspended(&self) -> bool {
