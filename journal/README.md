@@ -159,6 +159,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [cost-of-a-message](cost-of-a-message.md): What a message costs when it has no company.
 - [lone-message](lone-message.md): What one unbatched settlement costs the kernels.
 - [lone-swap](lone-swap.md): What it costs the vats.
+- [cold-code](cold-code.md): It runs six times slower than warm code would. Calls are direct, and modules are offered to copies by hash.
 - [crank-cost](crank-cost.md): What a crank costs in the sandbox.
 - [batched-cranks](batched-cranks.md): What a crank of many items costs.
 - [ledger-cost](ledger-cost.md): What a payment costs the ledger.

@@ -14,6 +14,7 @@ git -C ../trial apply "$PWD/journal/alternatives/PATCH"
 | [await-every-pass.patch](await-every-pass.patch) | `23f5a5c1` | Confirming nothing while the archive is sent all rows again | [archive](../archive.md) |
 | [busy-streams-aside.patch](busy-streams-aside.patch) | `170b93eb` | A busy client's stream on another thread | [thread-cost](../thread-cost.md) |
 | [caps.patch](caps.patch) | `daa5d9dd` | Caps on a member's net debit, with metrics and alerts | [caps-stay-off](../caps-stay-off.md) |
+| [cold-code/ordered-functions.patch](cold-code/ordered-functions.patch) | `6287029f` | Linking hot functions together. Its script fills in the list. | [cold-code](../cold-code.md) |
 | [commit/switches.patch](commit/switches.patch) | `7d028134` | Policies for sealing and syncing | [commit](../commit.md) |
 | [crank-cost/bump-allocator.patch](crank-cost/bump-allocator.patch) | `d4a66e32` | A bump allocator in vats | [crank-cost](../crank-cost.md) |
 | [crank-cost/switches.patch](crank-cost/switches.patch) | `cb8b074b` | Ways to meter fuel | [crank-cost](../crank-cost.md) |
