@@ -140,19 +140,29 @@ impl Party {
         ChaCha20Poly1305::new_from_slice(&self.key[..32]).expect("a key's length is checked")
     }
 
+    /// It walks only where acts have been struck. A walk to the log's end would read the next map's first row, however large.
+    fn acts_between(&self, mut next: u64, end: u64) -> impl Iterator<Item = (u64, Bytes)> {
+        std::iter::from_fn(move || {
+            let from = Some(next).filter(|next| *next < end)?;
+            let found =
+                self.acts.get(&from).map(|act| (from, act)).or_else(|| self.acts.iter_from(&from).next());
+            found.filter(|(number, _)| *number < end).inspect(|(number, _)| next = number + 1)
+        })
+    }
+
     /// The number after the last act that fits in a page, or else `most`.
     pub(super) fn end_of_page(&self, first: u64, most: u64) -> u64 {
         let (most, mut bytes) = (most.min(first + u64::from(u32::MAX)), 0);
-        let is_past = |(number, act): &(u64, Bytes)| {
+        let is_past = |(_, act): &(u64, Bytes)| {
             let is_full = bytes >= PAGE_BYTES;
             bytes += act.len();
-            is_full || *number >= most
+            is_full
         };
-        self.acts.iter_from(&first).find(is_past).map_or(most, |(number, _)| number.min(most))
+        self.acts_between(first, most).find(is_past).map_or(most, |(number, _)| number)
     }
 
     pub(super) fn seal(&self, first: u64, end: u64) -> LogPage {
-        let acts = Vec::from_iter(self.acts.iter_from(&first).take_while(|(number, _)| *number < end));
+        let acts = Vec::from_iter(self.acts_between(first, end));
         let count = (end - first) as u32;
         let body = match acts.len() == count as usize {
             true => pack(&Vec::from_iter(acts.iter().map(|(_, act)| act))).to_vec(),
