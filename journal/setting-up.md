@@ -25,11 +25,14 @@ The floor of a deploy is one crank and a few rows. That of a connection is one c
 |---|---|
 | A deploy first offers the module's hash. A kernel that has that code loaded, as the last that it installed, needs no bytes. | With 20 kernels, the client's CPU fell from 8.0 to 1.9 s, and the hashing threads' from 4.7 to 3.1. With the next row, the kernels' own fell from 25.4 to 14.6. |
 | A join no longer walks two empty maps. Such a walk reads the first row of the next map, however large. | Walks fell from about a quarter of a core kernel's thread to a seventh. |
+| A party reads the acts of a page by their numbers, and so never walks off its log's end. | The three core kernels' threads took 5.0 and 4.9 s, against 5.7 and 5.8. |
 | The drill gives `connect_all` up to 100 ledgers, of several kernels. | 17,000 rounds with the one directory in place of 53,000, by arithmetic |
 | On several machines, kernels dial each other unless the proxy has something to apply. | One TCP connection, and no wake-up of the drill, where there were two and one |
 | A repeat of `connect_all` waits for the answers that are owed. | A slow ledger is asked once, and keeps its place in its queue. |
 
 Without the compiler, the set-up of 20 kernels took 30 s of CPU where it had taken 50.
+
+**On 20 machines the file now sets up in 45 s,** unchanged and with three copies, and every invariant held. That is one run, of 1f3fad8a, which lacks the third row and has other work on the copies. The one machine that was profiled was half idle.
 
 ## What was not done
 

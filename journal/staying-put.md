@@ -59,4 +59,13 @@ Each copy now remembers the worst that the others have reported in the last minu
 
 In the copies' world, machines with spells of 2 to 5 s moved the lead 6 or 7 times in 190 s with three seeds. They now move it at most twice in the first 40 s, before every rival has had a spell, and then never.
 
-**What is left.** Of the 91 moves under load, 75 left two machines that were slower throughout, and those should move. Silences are judged as before.
+On 20 machines again, with five times the vats and with other changes to the copies, in one run:
+
+| Moves | Before | After |
+|---|---|---|
+| Under load | 91 | 39, of which 35 left one machine |
+| In the set-up, by the leader's choice | 118 | 51 |
+| In the set-up, for silence | 47 | 197 |
+
+**What is left.** A machine that alone is slow loses its leaders, as it should. Silences are judged as before, and most of those in the set-up lasted over 0.55 s, which is W37.
+They came in the ten seconds or so in which every kernel sent its 5 MB module to both followers, 6 GB in all. Whether the network or the disks held the leaders up was not traced.
