@@ -2,8 +2,8 @@
 //! for each part of the answer to that. A lone order is a lot of one, and its own call is the trip, unless it must
 //! [wait for others](super::pace).
 //!
-//! A trip does only the usual: it pays, refunds, or fails for now having done nothing. It hands any other order to a
-//! [clerk](super::clerk), with what it has heard.
+//! A trip does only the usual: it pays, refunds, refuses a wrong payee, or fails for now having done nothing. It hands any other
+//! order to a [clerk](super::clerk), with what it has heard.
 
 use vatkeep_sdk::{Answers, Eventual, Replies, declare_items, granted, prelude::*};
 
@@ -32,6 +32,8 @@ use crate::{
 
 /// After so long, a trip names the orders that it waits for.
 const SLOW: Duration = Duration::from_secs(1);
+/// A [`Check`] has no crank of its own unless the hub takes so long. One that the ledger has not answered by then is given up.
+const CHECKING: Duration = Duration::from_millis(250);
 
 #[record]
 #[derive(Clone, Copy, PartialEq)]
@@ -61,6 +63,17 @@ pub(super) struct Trip {
     /// Each with the place of its first order.
     #[serde(default)]
     later_clients: Vec<(u8, Client)>,
+    #[serde(default)]
+    checks: Vec<Check>,
+}
+
+/// Orders whose payees are wrong. Each may repeat a payment whose alias has changed since, so the ledger is asked about their IDs.
+#[record(compact)]
+#[derive(Clone)]
+struct Check {
+    orders: Vec<(u8, Error)>,
+    are_unused: Promise<Vec<bool>>,
+    until: Moment,
 }
 
 #[record(compact)]
@@ -104,7 +117,16 @@ impl Trip {
     fn new(bank: &Bank, lot: &Lot<'_>, client: Client, later_clients: Vec<(u8, Client)>) -> Self {
         let ids = Vec::from_iter((client == Client::Caller).then(|| lot.terms.slips[0].id.to_owned()));
         let mark = bank.crowding.mark();
-        Self { lot: lot.number, client, messages: Vec::new(), count: 0, ids, mark, later_clients }
+        Self {
+            lot: lot.number,
+            client,
+            messages: Vec::new(),
+            count: 0,
+            ids,
+            mark,
+            later_clients,
+            checks: Vec::new(),
+        }
     }
 
     pub fn without_client(self) -> Self {
@@ -116,8 +138,13 @@ impl Trip {
     }
 
     pub async fn wait(&self, bank: Ref<Bank>) {
+        if let ([], [check, ..]) = (&self.messages[..], &self.checks[..]) {
+            _ = timeout_at(check.until, check.are_unused).await;
+            return;
+        }
         let patience = self.ids.is_empty().then(|| Moment::now() + SLOW);
-        let until = self.messages.iter().map(Message::due).chain(patience).min().expect("it has a message");
+        let dues = self.messages.iter().map(Message::due).chain(self.checks.iter().map(|it| it.until));
+        let until = dues.chain(patience).min().expect("it has a message");
         let answers = Vec::from_iter(self.messages.iter().map(|it| it.parts.next));
         await_hub(bank, &answers, self.messages[0].since, until).await;
     }
@@ -154,6 +181,7 @@ struct Round<'a, 'b> {
     /// Those that are to leave, and those that have ended.
     ready: Vec<u8>,
     ended: Vec<u8>,
+    wrong: Vec<(u8, Error)>,
     /// For each client.
     replies: Vec<Replies<Payment>>,
     answer: Option<(Option<Payment>, Option<Promise<Payment>>)>,
@@ -245,6 +273,7 @@ impl Bank {
         let lot = self.lots.open(trip.lot, &terms);
         declare_items(lot.progress.len());
         let mut round = Round::new(this, self, lot, Trip { messages: Vec::new(), ..trip.clone() });
+        std::mem::take(&mut round.trip.checks).into_iter().for_each(|check| round.hear_check(check));
         for mut message in trip.messages.iter().copied() {
             if message.has_transfers {
                 round.hear_ends(&mut message);
@@ -267,9 +296,9 @@ impl Bank {
 
 impl<'a, 'b> Round<'a, 'b> {
     fn new(this: Ref<Bank>, bank: &'a mut Bank, lot: Lot<'b>, trip: Trip) -> Self {
-        let (ready, ended, answer) = Default::default();
+        let (ready, ended, wrong, answer) = Default::default();
         let replies = trip.clients().map(|_| Replies::new()).collect();
-        Self { this, bank, lot, trip, ready, ended, replies, answer }
+        Self { this, bank, lot, trip, ready, ended, wrong, replies, answer }
     }
 
     fn hub(&self) -> Ref<Switch> {
@@ -388,11 +417,35 @@ impl<'a, 'b> Round<'a, 'b> {
                         (progress.payee, progress.message) = (account, u8::MAX);
                         self.ready.push(nth as u8);
                     }
-                    found => {
-                        let error = found.and_then(|it| refusal_of(slip, it));
-                        self.set_apart(nth, error.map_or(Heard::Nothing, Heard::Failed));
-                    }
+                    found => match found.and_then(|it| refusal_of(slip, it)) {
+                        Some(error) => {
+                            progress.message = u8::MAX;
+                            self.wrong.push((nth as u8, error));
+                        }
+                        None => self.set_apart(nth, Heard::Nothing),
+                    },
                 }
+            }
+        }
+    }
+
+    fn begin_check(&mut self) {
+        let orders = std::mem::take(&mut self.wrong);
+        let keys = Vec::from_iter(orders.iter().map(|it| self.lot.terms.slips[usize::from(it.0)].key()));
+        let are_unused = self.bank.place.party.call("are_unused", (keys,));
+        self.trip.checks.push(Check { orders, are_unused, until: Moment::now() + CHECKING });
+    }
+
+    fn hear_check(&mut self, check: Check) {
+        let answer = check.are_unused.settled();
+        if answer.is_none() && Moment::now() < check.until {
+            return self.trip.checks.push(check);
+        }
+        let mut are_unused = answer.and_then(Result::ok).filter(|_| self.may_leave()).into_iter().flatten();
+        for (nth, error) in check.orders {
+            match are_unused.next() {
+                Some(true) => self.fail(nth.into(), error),
+                _ => self.set_apart(nth.into(), Heard::Failed(error)),
             }
         }
     }
@@ -436,7 +489,7 @@ impl<'a, 'b> Round<'a, 'b> {
         }
     }
 
-    /// For an error that asks for a repeat, after which nothing can come of the order.
+    /// For an error after which nothing can come of the order. A lasting one needs its ID to be unused.
     fn fail(&mut self, nth: usize, error: Error) {
         if self.lot.progress[nth].is_spilled {
             return self.hand_over(nth, Heard::Failed(error));
@@ -487,6 +540,9 @@ impl<'a, 'b> Round<'a, 'b> {
         if !self.ready.is_empty() {
             self.send();
         }
+        if !self.wrong.is_empty() {
+            self.begin_check();
+        }
         if !self.ended.is_empty() {
             let serial = self.bank.next_serial();
             self.bank.lots.note_ends(serial, self.lot.number, self.ended);
@@ -497,7 +553,11 @@ impl<'a, 'b> Round<'a, 'b> {
                 answers.send(replies);
             }
         }
-        if self.trip.messages.is_empty() { Next::End(self.answer) } else { Next::Wait(self.trip) }
+        if self.trip.messages.is_empty() && self.trip.checks.is_empty() {
+            Next::End(self.answer)
+        } else {
+            Next::Wait(self.trip)
+        }
     }
 }
 

@@ -301,6 +301,34 @@ fn wrong_names_and_aliases_are_refused_with_no_second_look_up() {
 }
 
 #[test]
+fn wrong_names_share_the_banks_cranks_and_hide_no_id_that_was_used() {
+    for seed in 0..8 {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let was_paid = Vec::from_iter((0..12).map(|_| seed > 0 && rng.u8(..3) == 0));
+        let right = |nth: usize| order(&nth.to_string(), "bo@south", 1);
+        scheme.pay(0, "first", "bo@south", 1);
+        for nth in (0..12).filter(|nth| was_paid[*nth]) {
+            assert_eq!(fate(scheme.banks[0].pay(right(nth)).wait()), "committed");
+        }
+        scheme.prune_bank(0);
+        let cranks = || world.status(scheme.kernels[0]).counters.cranks;
+        let before = cranks();
+        let wrong = (0..12).map(|nth| Order { name: Some("Cy Cooper".into()), ..right(nth) });
+        for (paying, was_paid) in scheme.pay_together(wrong).into_iter().zip(&was_paid) {
+            let its = if *was_paid { "error: paid_before" } else { "error: name_mismatch" };
+            assert_eq!(fate(paying.wait()), its, "{seed}");
+        }
+        assert!(seed > 0 || cranks() - before < 12, "{}", cranks() - before);
+        for nth in (0..12).filter(|nth| !was_paid[*nth]) {
+            assert_eq!(fate(scheme.banks[0].pay(right(nth)).wait()), "committed", "{seed}");
+        }
+        assert_eq!(scheme.balances()[1], OPENING + 13);
+    }
+}
+
+#[test]
 fn no_backup_pays_what_its_client_has_heard_to_have_failed() {
     // A payroll's row goes by itself.
     let row = order_to("march/0123456789abcdef", "west", 1, OPENING + 1);

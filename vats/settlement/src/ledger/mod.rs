@@ -624,6 +624,16 @@ impl Ledger {
         self.state_of_id(account, &id)
     }
 
+    /// For that vat: whether each account is this ledger's, and has yet to use the ID.
+    pub fn are_unused(&self, ids: Vec<(u64, String)>) -> Result<Vec<bool>> {
+        ensure!(ids.len() <= 1000, "name at most 1000 IDs in one call");
+        vatkeep_sdk::declare_items(ids.len());
+        let is_unused = |(account, id): &(u64, String)| {
+            Ok(matches!(self.state_of_id(*account, id)?, IdState::Unused) && self.account(*account).is_ok())
+        };
+        ids.iter().map(is_unused).collect()
+    }
+
     /// As `id_state`, for an order that may wait long. An unused ID stays usable however old it gets.
     pub fn await_id(&mut self, account: u64, id: String) -> Result<IdState> {
         let (state, id) = (self.state_of_id(account, &id)?, crate::id::Id::of(&id));
