@@ -18,6 +18,8 @@ use crate::{
 pub(super) const MOST_PENDING: usize = 100_000;
 /// Those of a page that have yet to be sought are kept in the windows' own record.
 const PENDING_AT_ONCE: usize = 200;
+/// A busy escrow's pending settlements mostly end within this, and then need not be sought. So a cut waits after its first page.
+const ENDING: Duration = Duration::from_millis(250);
 const DIGEST_BYTES: usize = 8;
 const DIGESTS_PER_RUN: usize = 32;
 
@@ -232,6 +234,9 @@ pub(in crate::hub) async fn list_pending(hub: Ref<Hub>, round: u64) -> bool {
                 }
                 None => windows.give_up_cut(),
             });
+        }
+        if after.is_none() && answer.is_some_and(|(_, page)| page.rows.len() == page_of(PENDING_AT_ONCE)) {
+            sleep(ENDING).await;
         }
     }
     true
