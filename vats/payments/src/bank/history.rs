@@ -161,6 +161,9 @@ pub struct History {
     /// From this line on, a return's debit on the shelf can be found by its root too.
     #[serde(default, rename = "rooted_from")]
     rooted_from: Option<u64>,
+    /// It is known that `by_id` and `by_kind` are empty, which saves each search two walks.
+    #[serde(default, rename = "has_no_id_apart")]
+    has_no_id_apart: bool,
 }
 
 /// Each of these may take any number of cranks, so it is a call of its own.
@@ -223,6 +226,10 @@ impl History {
 }
 
 impl History {
+    pub(super) fn new() -> Self {
+        Self { has_no_id_apart: true, ..Self::default() }
+    }
+
     /// Whether no line has been pruned.
     pub(super) fn is_whole(&self) -> bool {
         self.whole_since.is_none()
@@ -252,6 +259,7 @@ impl History {
         self.lines.insert(&(line.account, at, line.number), line);
         self.by_number.insert(&line.number, &(line.account, at));
         if let Some(id) = line.id.clone().filter(|_| line.amount != 0) {
+            self.has_no_id_apart = false;
             self.by_kind.insert(&((id, line.account), Kind::of(line).digest(), line.number), &at);
         }
     }
@@ -367,6 +375,7 @@ impl History {
         let lines =
             earlier.chain(later).filter_map(|(time, number)| self.lines.get(&(account, time, number)));
         let is_wanted = |line: &Line| line.amount != 0 && Kind::of(line) == kind || is_any && line.amount > 0;
+        let lines = (!self.has_no_id_apart).then_some(lines).into_iter().flatten();
         lines.chain(self.paged_under(id, account, kind)).filter(is_wanted).take(MOST_LEGS).collect()
     }
 
@@ -376,6 +385,7 @@ impl History {
         let later = self.by_kind.iter_from(&((root.to_owned(), 0), 0, 0)).map(|(key, _)| key.0.0);
         let is_its = |id: &String| id.starts_with(root);
         let apart = earlier.take_while(is_its).chain(later.take_while(is_its));
+        let apart = (!self.has_no_id_apart).then_some(apart).into_iter().flatten();
         apart.chain(self.paged_returns(root, credit, most)).take(most).collect()
     }
 

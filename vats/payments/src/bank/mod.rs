@@ -242,6 +242,9 @@ pub struct Bank {
     /// Earlier versions indexed them by a narrower rule.
     #[serde(default, rename = "has_skeletons")]
     has_skeletons: bool,
+    /// It is known that `clashes` is empty.
+    #[serde(default, rename = "has_had_no_clash")]
+    has_had_no_clash: bool,
     #[serde(default, rename = "backlog")]
     backlog: backlog::Backlog,
     #[serde(default, rename = "clearing")]
@@ -380,7 +383,7 @@ impl Vat for Bank {
     fn start(mut args: Args) -> Result<Ref<Self>> {
         let place = Place::new(args.take("ledger")?);
         args.finish()?;
-        let (history, notices) = (Ref::new(History::default()), Ref::new(Notices::new()));
+        let (history, notices) = (Ref::new(History::new()), Ref::new(Notices::new()));
         let (hub, aliases, revoked, orders, queue, requested, deadlines, watched) = Default::default();
         let (payers, paid_requests, voided, sent, ended, serial) = Default::default();
         let this = Ref::new(Self {
@@ -427,6 +430,7 @@ impl Vat for Bank {
             reviving: None,
             spelt: None,
             has_skeletons: true,
+            has_had_no_clash: true,
             clashes: Map::new(),
             backlog: backlog::Backlog::Nothing,
             clearing: None,

@@ -54,7 +54,15 @@ pub struct Return {
     pub details: Option<super::Details>,
 }
 
-type Begun = (Payment, Vec<OrderKey>, Vec<Promise<String>>);
+#[record]
+struct Begun {
+    payment: Payment,
+    refunded: Vec<OrderKey>,
+    /// Its payer's, unless it has ended.
+    addresses: Vec<Promise<String>>,
+    /// The payment's line, if that is its only one and has no details. It need not be sought again.
+    plain: Option<super::Line>,
+}
 
 /// How the ID of each return of a payment begins.
 pub(super) fn stem(id: &str) -> String {
@@ -110,13 +118,14 @@ impl Bank {
         parts.filter(|part| (1..=MOST_PARTS).contains(part)).collect()
     }
 
-    /// The same as [`Self::draft_return`], and its payer's addresses unless it has ended. `None` if the payment has no line.
+    /// `None` if the payment has no line.
     fn begin_return(&mut self, terms: &Return) -> Option<Result<Begun>> {
         let credits = Some(self.credits(terms)).filter(|it| !it.is_empty())?;
         Some(self.draft_return(terms, &credits).map(|(payment, refunded)| {
             let credits = if payment.outcome.is_final() { &[][..] } else { &credits };
             let addresses = self.locate_payer(credits, &payment.payee.ledger);
-            (payment, refunded, addresses)
+            let plain = credits.first().filter(|it| credits.len() == 1 && !super::core::may_have_details(it));
+            Begun { payment, refunded, addresses, plain: plain.cloned() }
         }))
     }
 
@@ -244,7 +253,7 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
         catch_up(bank).await?;
         begun = bank.update(|bank| bank.begin_return(terms));
     }
-    let (payment, refunded, addresses) = begun.ok_or_else(|| no_payment(terms))??;
+    let Begun { payment, refunded, addresses, plain } = begun.ok_or_else(|| no_payment(terms))??;
     if payment.outcome.is_final() {
         return super::core::check_return(bank, terms, payment);
     }
@@ -265,7 +274,8 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     let naming = switch(bank).await?.with_expiry(PATIENCE).name_at(address, &payment.payee.ledger);
     let hub = bank.read(|bank| bank.hub.clone());
     let ledger = answer(THE_HUB, RELAYED, naming).await?;
-    let (present, _) = bank.read(|bank| bank.draft_return(terms, &bank.credits(terms)))?;
+    let credits = |bank: &Bank| plain.clone().map_or_else(|| bank.credits(terms), |line| vec![line]);
+    let (present, _) = bank.read(|bank| bank.draft_return(terms, &credits(bank)))?;
     if present.outcome.is_final() {
         return super::core::check_return(bank, terms, present);
     }
@@ -277,7 +287,7 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     }
     let payee = Side { ledger, account: payment.payee.account };
     let payment = Payment { payee, ..payment };
-    match super::core::is_offered(bank, terms) {
+    match (plain.is_none() || terms.details.is_some()) && super::core::is_offered(bank, terms) {
         true => super::core::pay_return(bank, terms, &payment).await,
         false if let Some(conflict) = bank.read(|bank| bank.conflict_with_details(&payment.key())) => {
             Err(conflict)

@@ -90,8 +90,8 @@ impl Bank {
 
     /// If it is pending, the hubs that only a new question can make say that it did nothing there.
     pub(super) fn stranded_at(&self, key: &OrderKey) -> Vec<String> {
-        if self.lots.is_on_its_way(key)
-            || self.order(key).is_none_or(|it| it.payment.outcome != Outcome::Pending)
+        if self.order(key).is_none_or(|it| it.payment.outcome != Outcome::Pending)
+            || self.lots.is_on_its_way(key)
         {
             return Vec::new();
         }

@@ -103,7 +103,7 @@ impl Bank {
     }
 
     pub(super) fn has_clashes(&self) -> bool {
-        self.clashes.iter().next().is_some()
+        !self.has_had_no_clash && self.clashes.iter().next().is_some()
     }
 
     pub(super) fn check_no_clash(&self, key: &str) -> Result<()> {
@@ -120,6 +120,7 @@ impl Bank {
         let is_clash = BTreeSet::from_iter(holders.iter().flatten().map(|it| it.0)).len() > 1;
         for (key, holder) in keys.iter().zip(holders) {
             if is_clash && holder.is_some() {
+                self.has_had_no_clash = false;
                 self.clashes.insert(key, &skeleton.to_owned());
                 CLASH.raise(key);
             } else if self.clashes.remove(key).is_some() {

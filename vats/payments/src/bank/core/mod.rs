@@ -33,7 +33,9 @@ pub(super) use letters::receive;
 pub(super) use lines::Booked;
 pub(super) use looking_up::{look_up, without_details};
 use parcels::Spot;
-pub(super) use paying::{cancel, check_is_plain, check_return, is_offered, pay, pay_return, show};
+pub(super) use paying::{
+    cancel, check_is_plain, check_return, is_offered, may_have_details, pay, pay_return, show,
+};
 pub use receiving::Verdict;
 use vatkeep_sdk::{Answers, prelude::*};
 

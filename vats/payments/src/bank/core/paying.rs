@@ -370,6 +370,10 @@ fn first_payment(bank: Ref<Bank>, terms: &Return) -> Option<Name> {
     clearing(bank).read(was_offered).then_some(name)
 }
 
+pub(in crate::bank) fn may_have_details(credit: &crate::bank::Line) -> bool {
+    credit.reference.as_deref().and_then(parse_reference).is_some()
+}
+
 /// Whether a return is to have details. It is if its first payment had any.
 pub(in crate::bank) fn is_offered(bank: Ref<Bank>, terms: &Return) -> bool {
     terms.details.is_some() || first_payment(bank, terms).is_some()
