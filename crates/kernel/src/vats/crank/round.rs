@@ -49,6 +49,10 @@ pub trait Crew {
 const WINDOW_US: u64 = 10_000;
 const BUSY_PERCENT: u64 = 16;
 const STILL_BUSY_PERCENT: u64 = 8;
+/// Rounds make each crank dearer by about a third, so the other vats must also have this share of the busiest one's time, over
+/// about so many windows. journal/the-busiest-bank.md has the figures.
+const LEAST_BESIDE_PERCENT: u64 = 66;
+const REMEMBERED_WINDOWS: u64 = 8;
 const REST_US: u64 = 2_000_000;
 /// About what the kernel's thread spends to queue a task and adopt its crank. A shorter crank is better run at once.
 const ADOPTION_NS: u64 = 2500;
@@ -100,8 +104,26 @@ pub(crate) struct Helpers {
     window_began_us: u64,
     /// Of all vats in this window, and of the busiest.
     demand_ns: (u64, u64),
+    balance: Balance,
     stints: Vec<Stint>,
     spare: Vec<Stint>,
+}
+
+/// Fading sums of the time of each window's busiest vat, and of the others'.
+#[derive(Default)]
+struct Balance {
+    busiest_ns: u64,
+    others_ns: u64,
+}
+
+impl Balance {
+    /// Returns whether enough can run beside the busiest to pay for rounds.
+    fn add(&mut self, busiest_ns: u64, others_ns: u64) -> bool {
+        for (sum, ns) in [(&mut self.busiest_ns, busiest_ns), (&mut self.others_ns, others_ns)] {
+            *sum = *sum - *sum / REMEMBERED_WINDOWS + ns;
+        }
+        100 * self.others_ns >= LEAST_BESIDE_PERCENT * self.busiest_ns
+    }
 }
 
 impl Helpers {
@@ -139,8 +161,10 @@ impl VatPart {
         if window_us >= WINDOW_US {
             let (all_ns, busiest_ns) = mem::take(&mut helpers.demand_ns);
             let least_percent = if helpers.is_busy { STILL_BUSY_PERCENT } else { BUSY_PERCENT };
-            (helpers.window_began_us, helpers.is_busy) =
-                (now_us, (all_ns - busiest_ns) / 10 >= least_percent * window_us);
+            let others_ns = all_ns - busiest_ns;
+            let is_spread = helpers.balance.add(busiest_ns, others_ns);
+            helpers.is_busy = is_spread && others_ns / 10 >= least_percent * window_us;
+            helpers.window_began_us = now_us;
         }
         if helpers.last_help_us.take_if(|last_us| now_us >= *last_us + REST_US).is_some() {
             crew.rest();
@@ -343,5 +367,21 @@ impl VatStep<'_> {
             stint.unstored.clear();
             helpers.spare.push(Stint(stint));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounds_need_several_busy_vats_and_not_one_even_window() {
+        let mut balance = Balance::default();
+        let mut after = |windows, others_ms: u64| {
+            Vec::from_iter((0..windows).map(|_| balance.add(5_000_000, others_ms * 1_000_000)))
+        };
+        assert_eq!([after(50, 2), after(2, 5), after(50, 2)].concat(), [false; 102]);
+        assert_eq!(after(50, 4)[10..], [true; 40]);
+        assert_eq!(after(1, 0), [true]);
     }
 }
