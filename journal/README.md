@@ -149,6 +149,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [speed](speed.md): How the first figures came about, and why some are misses.
 - [waits](waits.md): The slowest 1% of `main.toml`.
 - [threads](threads.md): Which thread syncs, and which has the sockets.
+- [one-thread-a-copy](one-thread-a-copy.md): A light leader's kernel sends, syncs and reads for itself, and two copies share one connection.
 - [hub-thread](hub-thread.md): A hub's sockets and TLS leave its thread.
 - [cores](cores.md): Cranks of different vats run side by side, and one thread commits them.
 - [crew-size](crew-size.md): How many threads help with that.

@@ -50,6 +50,7 @@ git -C ../trial apply "$PWD/journal/alternatives/PATCH"
 | [spacing/switches.patch](spacing/switches.patch) | `8a1fdfcc` | Gaps between groups. Apply `seal-first.patch` before it. | [spacing](../spacing.md) |
 | [storage/replay/trace.patch](storage/replay/trace.patch) | `2f42b75b` | A trace of the store's work, to replay on its rivals | [storage](../storage.md) |
 | [threads/batches.patch](threads/batches.patch) | `5a5f4361` | Which thread syncs, and when a group ends | [threads](../threads.md) |
+| [threads/stale-timer.patch](threads/stale-timer.patch) | `8d774ccf` | The kernel replaces a timer that is set too early | [one-thread-a-copy](../one-thread-a-copy.md) |
 | [threads/three-copies.patch](threads/three-copies.patch) | `5a5f4361` | The same with three copies | [threads](../threads.md) |
 | [throttle-by-period.patch](throttle-by-period.patch) | `cc9edcb7` | Throttling refused clients by period | [admission](../admission.md) |
 | [waits/trace.patch](waits/trace.patch) | `93d12b69` | A trace of each wait | [waits](../waits.md) |

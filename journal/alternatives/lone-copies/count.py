@@ -27,6 +27,8 @@ def sample(drill: int) -> Counter[str]:
             continue
         wakes = int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0])
         counts.update({f"wakes {name}": wakes, "wakes": wakes, f"us {name}": ran_us, "us": ran_us})
+    # A thread that has ended is missing from those.
+    counts["process us"] = sum(time.clock_gettime_ns(~child << 3 | 2) for child in children(drill)) // 1000
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
     tcp = dict(zip(names, values, strict=True))
     counts.update({"packets": int(tcp["OutSegs"]), "dials": int(tcp["ActiveOpens"])})
