@@ -33,6 +33,12 @@ No way of writing leaves the time alone. A flush by way of another file would sk
 
 So the most that three copies could save is 14 µs a sync, or 0.2 ms of a settlement's 7.1. It would take the count, which tells a copy of a log that has been cut short, and the cached log that checkpoints and followers read. Neither was done.
 
+Writing and syncing were 8.5% of a profile of 24 such members with three copies, the drill's own threads included.
+
+**Timers.** A settlement sends the eight messages that it must, and two acknowledgements at a link's tick. But it also sets two timers of 20 ms, for an acknowledgement and a trim, which wake a quiet kernel though a group has made them needless.
+[A patch](alternatives/cheap-syncs/patient-acks.patch) makes both 100 ms while little waits. In 10 s of `small-members.toml` the kernels then took 69 and 70 s of CPU against 69 and 71, with as many sleeps and writes. Four scenarios of the simulator also failed beside it. So it is not shipped.
+It would also save the escrow a group where one ledger answers over 20 ms after the other, which was not measured.
+
 ## One copy: both writes at once
 
 A count may be written only after the log's sync, so a group waited for a write, a flush, a write and a flush. An echo needs no such order. It now goes to `state` beside the group, and the two files are then synced in turn.
@@ -78,6 +84,8 @@ The rest of the loss is the two below it. The helper that stays awake costs 1 to
 | `bench settle` on four cores, thousands a second | 70, 70, 66 | 72, 76, 74 |
 | `bench pay` | 31, 37, 35 | 36, 35, 37 |
 | A lone payment, ms | 10.1, 8.7, 9.0 | 6.4, 7.3, 7.8 |
+
+With the other changes up to 1f3fad8a, the p99 was 24 and 27 ms with one copy, and 31 and 32 with three.
 
 ## What stands in the way of 15 and 20 ms
 
