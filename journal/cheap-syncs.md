@@ -87,8 +87,16 @@ The rest of the loss is the two below it. The helper that stays awake costs 1 to
 
 With the other changes up to 1f3fad8a, the p99 was 24 and 27 ms with one copy, and 31 and 32 with three.
 
+A later trial switched only the 2 ms, in turn. In `main.toml` with three copies, the slots' p99s were 29 to 43 ms with it and 29 to 42 without, so there **the gain is within the noise**. It depends on what a run's links happen to measure.
+Links of 2 ms now count as near too. That trades CPU for the wait, in 12 s of `busiest-member.toml` that rise to 24,000 a second with no fault:
+
+| | p50, ms | p99 | CPU, s |
+|---|---|---|---|
+| The whole round trip | 52, 52 | 66, 67 | 61, 62 |
+| **Less 2 ms** | 47, 46 | 57, 58 | 75, 73 |
+
 ## What stands in the way of 15 and 20 ms
 
 **With no syncs at all, the p99 was 23 to 26 ms with one copy and 29 to 34 with three,** before the change to spacing. The busiest kernel's thread is 87% busy beside its helpers. Its batches take 1.3 to 2 ms, and it hears of a sync's end 0.7 to 1.3 ms late. Only cheaper cranks shorten those.
 
-These made no difference outside the noise: no gap, gaps of 0.5 or 2.2 ms, sealing as soon as the log is free, no last look, no rest, earlier help with syncs, and always four threads for vats.
+These made no difference outside the noise: no gap, gaps of 0.5 or 2.2 ms, sealing as soon as the log is free, no last look, no rest, earlier help with syncs, always four threads for vats, shorter slices, and handing a record to a busy log with three copies.
