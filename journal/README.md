@@ -9,6 +9,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [ordinary-payments](ordinary-payments.md): Aliases, returns, requests and payrolls are vats beside the ledger, and never decide whether money has moved.
 - [pay-in-batches](pay-in-batches.md): Orders that come together share rows at the bank, and go through the hub as lists.
 - [full-hubs](full-hubs.md): Banks and hubs space their lists while answers are slow, and a bank refuses what cannot be paid soon.
+- [the-busiest-bank](the-busiest-bank.md): The thread that fills first is a bank's, and rounds beside its ledger cost it more than they gave.
 - [shelves](shelves.md): A bank's lines and a hub's payments are kept in pages, under an index of their own.
 - [payrolls-and-queues-in-lists](payrolls-and-queues-in-lists.md): A payroll's rows and an account's queue leave many at a time.
 - [several-hubs](several-hubs.md): A bank sends through one hub and is paid through any, and a window is the sum of theirs.

@@ -53,6 +53,7 @@ git -C ../trial apply "$PWD/journal/alternatives/PATCH"
 | [threads/batches.patch](threads/batches.patch) | `5a5f4361` | Which thread syncs, and when a group ends | [threads](../threads.md) |
 | [threads/stale-timer.patch](threads/stale-timer.patch) | `8d774ccf` | The kernel replaces a timer that is set too early | [one-thread-a-copy](../one-thread-a-copy.md) |
 | [threads/three-copies.patch](threads/three-copies.patch) | `5a5f4361` | The same with three copies | [threads](../threads.md) |
+| [tally.patch](tally.patch) | `53c2ba48` | Logging the cranks of each method, and their time | [the-busiest-bank](../the-busiest-bank.md) |
 | [throttle-by-period.patch](throttle-by-period.patch) | `cc9edcb7` | Throttling refused clients by period | [admission](../admission.md) |
 | [waits/trace.patch](waits/trace.patch) | `93d12b69` | A trace of each wait | [waits](../waits.md) |
 
