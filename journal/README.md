@@ -132,6 +132,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [second-sync](second-sync.md): Why `main.toml` waits longer than 0.7.0 did.
 - [cheap-syncs](cheap-syncs.md): The floor of a settlement's durable steps, a single copy's two writes at once, and near peers that were taken for far ones.
 - [light-members](light-members.md): What copies say to each other at a small member.
+- [calm-copies](calm-copies.md): One follower is kept in reserve, and sound copies say little else.
 
 ## Clients and operators
 

@@ -29,6 +29,7 @@ git -C ../trial apply "$PWD/journal/alternatives/PATCH"
 | [last-rig.patch](last-rig.patch) | `7491d74f` | The last three cases on the load's rig, and no other | [one-rig](../one-rig.md#the-rigs-grew-back) |
 | [late-audit.patch](late-audit.patch) | `55fe30fd` | The kernel's first draft of sketches, whose cold reads expose a late audit | [seeds-that-outrun-their-checkpoints](../bugs/seeds-that-outrun-their-checkpoints.md#an-audit-that-was-late) |
 | [lazy-third-copy.patch](lazy-third-copy.patch) | `700fcfd7` | Sending to the second follower only every 5 ms | [failover](../failover.md) |
+| [calm-copies/](calm-copies) | `1f3fad8a` | Sending the reserve its records in bunches, and a test that counts what copies do | [calm-copies](../calm-copies.md) |
 | [second-sync/switches.patch](second-sync/switches.patch) | `b07b7063` | Switches that divide a swap's wait in `main.toml` | [second-sync](../second-sync.md) |
 | [cheap-syncs/switches.patch](cheap-syncs/switches.patch) | `53c2ba48` | More of those, with the time of each phase of a kernel's loop | [cheap-syncs](../cheap-syncs.md) |
 | [cheap-syncs/patient-acks.patch](cheap-syncs/patient-acks.patch) | `1f3fad8a` | A few acknowledgements, and a short outbox's trim, wait 100 ms for a group | [cheap-syncs](../cheap-syncs.md) |

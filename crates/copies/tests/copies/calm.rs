@@ -94,8 +94,10 @@ fn however_recent_its_snapshot_a_resumed_copy_loses_nothing_if_another_dies_and_
         let (mut world, copies) = calm_world(seed, gap_ms);
         let nth = world.rng.usize(..3);
         let (resumed, dead) = (copies[nth], copies[(nth + world.rng.usize(1..3)) % 3]);
-        let records = world.rng.u64(1..8);
+        let records = world.rng.u64(..6);
         write_lone_records(&mut world, records, gap_ms);
+        write_lone_records(&mut world, 1, 2);
+        world.confirm_all();
         world.power_off(dead);
         world.resume(resumed, calm_world(seed, gap_ms).0);
         world.reading = true;
