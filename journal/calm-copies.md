@@ -60,11 +60,12 @@ That test also found [an older loss](bugs/resumed-leader-lent-its-own-branch.md)
 - That the reserve's answers could simply be late. It then counted as a laggard, its wait as a hung disk, and its window filled before the other's, which made a deaf leader's successor 6 ms slower.
 - That stale round trips between the followers did no harm. When all links became longer, the leader saw that first, and handed over. A leader that finds a reason to do so now has all links measured.
 - That a pulse need only fill gaps. Heartbeats for reads then filled them all, and followers never heard that the promise had ended. They now report what they expect.
-- That a follower need not wake at each beat to measure its jitter. Twenty samples a second miss too many stalls. It now stops only once the jitter is over 25 ms.
+- That a follower need not wake at each beat to measure its jitter. Fewer samples miss stalls. In 500 seeds of the test of copies that are short of CPU, the lead moved in 2 or 3 if it never stops, 7 if it stops at a jitter of 25 ms, and 12 if it also dozes until its patience is nearly out. It stops at 35 ms, past which nothing more is excused: 4.
 
 ## What stands in the way
 
 An idle copy's messages and clock take about 0.7 of the CPU that they did, with the new threads, and 8.6 wake-ups a second in place of 17. **With the TLS dials that had already gone, that is about 0.4 of 3ff6ef27's, and the aim was a quarter.** The floor above has 12 of its 17 packets.
+Under steady traffic, followers whose jitter is between 12 and 35 ms still wake 80 times a second.
 At 3 settlements a second, half of the packets are still heartbeats and their answers.
 
 | Not built | It would save | Why not |

@@ -27,6 +27,7 @@ const LEAST_BEATS: u64 = 6;
 const MOST_PROMISED_BEATS: u64 = 7 * BEATS_PER_TICK;
 /// A stall is no failure unless it is this many times the jitter of a copy that could take over.
 const STALL_PER_JITTER: u64 = 10;
+/// A follower that has no jitter wakes for one tick in so many, to find that out.
 const MEASURED_TICKS: u64 = 4;
 /// The patience for any other leader, and the most for any.
 const MOST_BEATS: u64 = LEASE_TICKS as u64 * BEATS_PER_TICK;
@@ -76,12 +77,13 @@ impl Running {
     }
 
     /// Whether a watchful copy can have no reason to act before the next tick. One that is woken late stays alert, so
-    /// that it measures its jitter often, until that excuses most stalls. Waking would then only add to the want of CPU.
+    /// that it measures its jitter often, until that excuses all that it can. Waking would then only add to the want of CPU.
     pub(super) fn may_doze(&self, context: &Context) -> bool {
+        let most_excused_us = MOST_PROMISED_BEATS * context.beat_us();
         self.node.raft.leader_id != INVALID_ID
             && self.watch.pulse.unheard_beats < NAP_BEATS
             && context.beat + context.beats_to_tick() <= self.watch.heard_at_beat + LEAST_BEATS
-            && !(context.beat_us()..2 * context.beat_us()).contains(&self.jitter.us)
+            && !(context.beat_us()..most_excused_us / STALL_PER_JITTER).contains(&self.jitter.us)
     }
 
     /// Whether that holds until the tick after, too. It wakes for some ticks to measure its jitter, and for all if it has any.

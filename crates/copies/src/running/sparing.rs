@@ -1,8 +1,9 @@
 //! A busy leader's thrift. A commit needs only one follower, so the one that answers later gets several rounds in one
 //! message, and makes one sync for them.
 //!
-//! To Raft this is a delay on the network, so nothing here can be unsafe. Whichever follower is the first to confirm
-//! an entry is served at once from then on. All that has been saved up goes at each beat, and once a commit is overdue.
+//! To Raft this is a delay on the network. It lasts a beat at most, so only a snapshot that is as recent escapes
+//! [`crate::link::Hearsay`]. Whichever follower is the first to confirm an entry is served at once from then on.
+//! All that has been saved up goes at each beat, and once a commit is overdue.
 
 use raft::{
     ProgressState,
