@@ -471,6 +471,9 @@ impl Running {
                 self.store().raise_format(self.history.format())?;
             }
             let is_own = self.leads() && entry.position.term == self.node.raft.term;
+            if entry.position.term < self.node.raft.term {
+                self.freshness.forget_marks();
+            }
             self.freshness.note(&entry, is_own, context.now_us);
             self.standing_by.bytes += entry.data.len() as u64;
             self.store().append(entry);

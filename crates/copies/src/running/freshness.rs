@@ -60,7 +60,7 @@ impl Freshness {
         (end.term == record.term).then_some(us)
     }
 
-    /// For entries that no leader has brought. One that has gone back may have reported a log that ends short of them.
+    /// For entries that their own leader has not brought. If that has gone back, it may have reported a log that ends short of them.
     pub fn forget_marks(&mut self) {
         self.marks.clear();
     }
