@@ -39,25 +39,27 @@ Writing and syncing were 8.5% of a profile of 24 such members with three copies,
 [A patch](alternatives/cheap-syncs/patient-acks.patch) makes both 100 ms while little waits. In 10 s of `small-members.toml` the kernels then took 69 and 70 s of CPU against 69 and 71, with as many sleeps and writes. Four scenarios of the simulator also failed beside it. So it is not shipped.
 It would also save the escrow a group where one ledger answers over 20 ms after the other, which was not measured.
 
-## One copy: both writes at once
+## One copy: both writes at once, which is not shipped
 
-A count may be written only after the log's sync, so a group waited for a write, a flush, a write and a flush. An echo needs no such order. It now goes to `state` beside the group, and the two files are then synced in turn.
+A count may be written only after the log's sync, so a group waited for a write, a flush, a write and a flush. An echo needs no such order. In [a patch](alternatives/cheap-syncs/echo-in-state.patch) it goes to `state` beside the group, and the two files are then synced in turn.
 
 | One copy | p50, ms | p99 | The two syncs, µs | CPU, % |
 |---|---|---|---|---|
 | As it was | 18.7 | 27, 29 | 1,232 | 876 |
 | No wide gaps | 17.3 | 25, 24 | 1,182 | 874 |
-| **That, and the echo in `state`** | 14.8 | 23, 22 | 906 | 852 |
+| That, and the echo in `state` | 14.8 | 23, 22 | 906 | 852 |
 | 0.7.0, with one sync | 16.8 | 24, 23, 23 | | 905 |
 
 An earlier probe had found too little in this. It had left out that twelve kernels fill the disk's one queue, so that each request saved shortens the others too.
 
-| What hides the loss of the last group | Before | Now |
+| What hides the loss of the last group | As shipped | With the patch |
 |---|---|---|
 | The log's sync is lost | It is reported | It is put back |
 | Both syncs are lost (N2) | Hidden | Hidden |
 | The log's sync is lost, `state` is damaged in one place, and the power goes | Hidden, if that is the count | Hidden, if that is the echo |
 | The group and its echo are both damaged | Reported | Reported, unless the power went before the count was written back or another group came |
+
+**The last row is why it was taken out again.** After a power cut, two damaged places would hide a loss, where it takes three. Keeping the log's own echo too would mend that, for part of the gain, and was not tried.
 
 Syncing both files on two threads would save another flush's wait. But Linux merges flushes that meet, and one lost flush would then be both syncs.
 
@@ -76,7 +78,7 @@ At the busiest kernel even the least was 0.9 to 2.2 ms, by run, where the path t
 
 The rest of the loss is the two below it. The helper that stays awake costs 1 to 4 cores, so it is not brought back.
 
-| Both changes, in turn with 53c2ba48's kernel on a slower host | Before | After |
+| The patch and this change, in turn with 53c2ba48's kernel on a slower host | Before | After |
 |---|---|---|
 | `main.toml`: p50, ms | 21.2, 22.1, 23.9 | 18.6, 18.4, 17.8 |
 | Its p99 | 33, 35, 41 | 30, 32, 30 |
@@ -85,7 +87,7 @@ The rest of the loss is the two below it. The helper that stays awake costs 1 to
 | `bench pay` | 31, 37, 35 | 36, 35, 37 |
 | A lone payment, ms | 10.1, 8.7, 9.0 | 6.4, 7.3, 7.8 |
 
-With the other changes up to 1f3fad8a, the p99 was 24 and 27 ms with one copy, and 31 and 32 with three.
+With the patch and the other changes up to 1f3fad8a, the p99 was 24 and 27 ms with one copy, and 31 and 32 with three.
 
 A later trial switched only the 2 ms, in turn. In `main.toml` with three copies, the slots' p99s were 29 to 43 ms with it and 29 to 42 without, so there **the gain is within the noise**. It depends on what a run's links happen to measure.
 Links of 2 ms now count as near too. That trades CPU for the wait, in 12 s of `busiest-member.toml` that rise to 24,000 a second with no fault:

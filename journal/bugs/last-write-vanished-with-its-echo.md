@@ -6,4 +6,3 @@
 - **What cannot be fixed:** A disk that loses both syncs has exactly the bytes of one that crashed just before them, and that one must start. More syncs only move the line. Only another disk or a member can tell. The test after that one shows it.
 - **Cost:** A second sync in each commit of a single copy. Three or four copies pay nothing.
 - **Test:** `a_disk_that_loses_the_last_sync_of_the_log_and_then_its_power_is_reported` in crates/store/tests/store/echoes.rs, in place of `a_group_takes_one_sync`. It was seen to fail without the fix.
-- **Later:** the [echo moved to `state`](../cheap-syncs.md), so the lost group is put back. The test is now `a_disk_that_loses_the_last_syncs_of_one_file_and_then_its_power_loses_nothing_unnoticed`.

@@ -4,4 +4,4 @@
 - **Cause:** The check needed all of the segment's frames to be zeros. A stretch that ended within the last frame left a few bytes and no header.
   The test had tried only stretches of one byte, of one sector, and to the file's end.
 - **Fix:** Only the frames before the checkpoint's cursor need be zeros. A stretch that takes an echo and a later frame always takes those.
-- **Test:** `zeros_from_the_second_sector_to_any_later_byte_lose_nothing_unnoticed` in crates/store/tests/store/echoes.rs.
+- **Test:** `zeros_from_the_echoes_to_any_later_byte_lose_nothing_unnoticed` in crates/store/tests/store/echoes.rs.

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `log.N` | one segment of the log (`log`) |
 //! | `rows` | the checkpoint: a copy-on-write tree and sorted runs, in which each pointer carries its target's checksum (`tree`) |
-//! | `state` | which disk the store was last used on, a copy's term and vote, and how far the log has been synced (`log::reach`) |
+//! | `state` | which disk the store was last used on, a copy's term and vote, and how far the log has been synced (`reach`) |
 //! | `reserve` | space that is given up when the disk fills |
 
 mod age;
@@ -19,6 +19,7 @@ mod log;
 mod net;
 mod pace;
 mod packing;
+mod reach;
 mod reserve;
 mod runtime;
 mod share;

@@ -33,6 +33,7 @@ use crate::{
     backup::Backups,
     log::{Entries, Log},
     net::Net,
+    reach::Reach,
     reserve::Reserve,
     tree::{Latest, Pages, ROWS_FILE, Tree, Version},
     twin::{Saved, Twin},
@@ -104,9 +105,9 @@ impl Store {
         }
         let tree = Tree::open(&*disk, &options)?;
         let version = tree.version();
-        let header = &version.header;
-        let (base, start) = ((header.position, header.digest), header.log_start);
-        let log = Log::open(disk.clone(), options, base, start, header.first_frame(), state_file.clone())?;
+        let (header, reach) = (&version.header, Reach(state_file.clone()));
+        let base = (header.position, header.digest);
+        let log = Log::open(disk.clone(), options, base, header.log_start, header.first_frame(), reach)?;
         let is_alone = state.as_ref().is_none_or(|state| state.ballot.is_empty());
         let least_format =
             if is_alone && (options.may_raise_format)() { FORMAT_VERSION } else { SHARED_FORMAT };

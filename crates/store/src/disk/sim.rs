@@ -31,6 +31,7 @@ struct State {
     full: bool,
     cold: bool,
     capacity: Option<u64>,
+    refused_writes: u64,
     reads: u64,
     written_bytes: u64,
     longest_burst: u64,
@@ -42,7 +43,6 @@ struct Contents {
     durable: Vec<u8>,
     dirty_sectors: BTreeSet<usize>,
     unsent_writes: u64,
-    refused_writes: u64,
     unreadable_from: Option<u64>,
 }
 
@@ -90,6 +90,7 @@ impl SimDisk {
             full: false,
             cold: false,
             capacity: None,
+            refused_writes: 0,
             reads: 0,
             written_bytes: 0,
             longest_burst: 0,
@@ -202,12 +203,7 @@ impl SimDisk {
 
     /// Writes that failed for want of space.
     pub fn refused_writes(&self) -> u64 {
-        self.0.lock().files.iter().map(|file| file.refused_writes).sum()
-    }
-
-    pub fn refused_writes_to(&self, name: &str) -> u64 {
-        let state = self.0.lock();
-        state.files[state.names[name]].refused_writes
+        self.0.lock().refused_writes
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -315,9 +311,9 @@ impl File for SimFile {
             file.dirty_sectors.extend(start.min(size) / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES));
         }
         file.unsent_writes += 1;
-        file.refused_writes += u64::from(refused);
         state.longest_burst = state.longest_burst.max(file.unsent_writes);
         state.written_bytes += bytes.len() as u64;
+        state.refused_writes += u64::from(refused);
         if refused { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 

@@ -1,18 +1,15 @@
-//! A second copy of the latest two groups, in the slots of the [reach](super::reach).
+//! A second copy of the latest two groups, at the head of their segment's file, so that one sync makes both durable.
 //!
-//! A count may be written only after the log's sync. An echo may be written beside its group, since it can put that back
-//! whether or not it was confirmed. It also says how many frames came before. Groups take the two slots in turn, so a torn
-//! echo leaves the one before.
-//!
-//! Up to format 4, the slots were at the head of each segment. Those are still read.
+//! Damage to the log's end leaves the echo, which puts its group back and says how many frames came before. Groups take the
+//! two slots in turn, so a torn echo leaves the one before. If both copies are lost, only the [reach](crate::reach) shows it.
 
-use crate::{disk::SECTOR_BYTES, sum::xxh3_64_with_seed};
+use crate::{Options, disk::SECTOR_BYTES, sum::xxh3_64_with_seed};
 
-pub(super) const HEADER_BYTES: usize = 32;
-/// The label had a page to itself, so that no echo rewrote it.
+const HEADER_BYTES: usize = 32;
+/// The label has a page to itself, so that no echo rewrites it.
 const PAGE_BYTES: u64 = 4096;
 
-/// How long each of an old segment's two slots is. Its label records that.
+/// How long each of a segment's two slots is. Its label records that.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Slots {
     pub bytes: u64,
@@ -25,6 +22,13 @@ impl Slots {
         (0..8).map(|doublings| Self { bytes: (SECTOR_BYTES as u64) << doublings })
     }
 
+    /// The smallest segments, on which a full disk drains, keep all their room for frames.
+    pub fn for_file(file_bytes: u64, options: &Options) -> Self {
+        let fits = |slots: &Self| slots.bytes <= options.first_segment_bytes / 4;
+        let largest = Self::all_sizes().take_while(fits).last();
+        largest.filter(|_| file_bytes >= 2 * options.first_segment_bytes).unwrap_or(Self::NONE)
+    }
+
     pub fn place(self, slot: usize) -> u64 {
         self.bytes.min(PAGE_BYTES) + slot as u64 * self.bytes
     }
@@ -32,6 +36,10 @@ impl Slots {
     /// What comes before the frames.
     pub fn head_bytes(self) -> u64 {
         self.place(2)
+    }
+
+    pub fn can_hold(self, group_bytes: u64) -> bool {
+        HEADER_BYTES as u64 + group_bytes <= self.bytes
     }
 }
 
@@ -52,6 +60,7 @@ impl Echo {
     }
 }
 
+/// `seed` ties it to one segment.
 pub(super) fn encode(seed: u64, offset: u64, reach: u64, frames: &[u8]) -> Vec<u8> {
     let header = [0, offset, reach, frames.len() as u64].map(u64::to_le_bytes);
     let mut slot = [header.as_flattened(), frames].concat();
@@ -61,10 +70,9 @@ pub(super) fn encode(seed: u64, offset: u64, reach: u64, frames: &[u8]) -> Vec<u
 }
 
 pub(super) fn decode(seed: u64, slot: &[u8]) -> Option<Echo> {
-    let (header, rest) = slot.split_first_chunk::<HEADER_BYTES>()?;
     let [sum, offset, reach, length] =
-        [0, 8, 16, 24].map(|at| u64::from_le_bytes(header[at..at + 8].try_into().unwrap()));
-    let frames = rest.get(..usize::try_from(length).ok()?)?;
+        [0, 8, 16, 24].map(|at| u64::from_le_bytes(slot[at..at + 8].try_into().unwrap()));
+    let frames = slot[HEADER_BYTES..].get(..usize::try_from(length).ok()?)?;
     (sum == xxh3_64_with_seed(&slot[8..HEADER_BYTES + frames.len()], seed)).then(|| Echo {
         offset,
         reach,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use fastrand::Rng;
-use vatkeep_store::{Disk, Options, Result, SimDisk, Store};
+use vatkeep_store::{Options, Result, SimDisk, Store};
 use vatkeep_wire::record::{self, Change};
 
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -89,15 +89,4 @@ pub fn filled(disk: &SimDisk, seed: u64, records: usize) -> (Store, Rows) {
             .unwrap();
     }
     (store, rows)
-}
-
-/// A store that an earlier program wrote.
-pub fn released(name: &str, seed: u64) -> SimDisk {
-    let disk = SimDisk::new(seed);
-    for file in std::fs::read_dir(format!("{}/tests/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap().flatten() {
-        let copy = disk.open(file.file_name().to_str().unwrap()).unwrap();
-        copy.write_at(0, &std::fs::read(file.path()).unwrap()).unwrap();
-        copy.sync().unwrap();
-    }
-    disk
 }

@@ -276,6 +276,16 @@ fn format_1(seed: u64) -> SimDisk {
     released("format-1", seed)
 }
 
+fn released(name: &str, seed: u64) -> SimDisk {
+    let disk = SimDisk::new(seed);
+    for file in std::fs::read_dir(format!("{}/tests/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap().flatten() {
+        let copy = disk.open(file.file_name().to_str().unwrap()).unwrap();
+        copy.write_at(0, &std::fs::read(file.path()).unwrap()).unwrap();
+        copy.sync().unwrap();
+    }
+    disk
+}
+
 #[test]
 fn a_store_of_format_1_opens_whole_and_gains_fingerprints_whenever_power_is_lost() {
     let value = |number| if number == 1049 { vec![0; 1500] } else { vec![7; 20] };
