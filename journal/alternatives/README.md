@@ -33,6 +33,7 @@ git -C ../trial apply "$PWD/journal/alternatives/PATCH"
 | [second-sync/switches.patch](second-sync/switches.patch) | `b07b7063` | Switches that divide a swap's wait in `main.toml` | [second-sync](../second-sync.md) |
 | [cheap-syncs/switches.patch](cheap-syncs/switches.patch) | `53c2ba48` | More of those, with the time of each phase of a kernel's loop | [cheap-syncs](../cheap-syncs.md) |
 | [cheap-syncs/patient-acks.patch](cheap-syncs/patient-acks.patch) | `1f3fad8a` | A few acknowledgements, and a short outbox's trim, wait 100 ms for a group | [cheap-syncs](../cheap-syncs.md) |
+| [cheap-syncs/echo-in-state.patch](cheap-syncs/echo-in-state.patch) | `43ed5479` | A single copy writes its echo to `state`, beside the group | [cheap-syncs](../cheap-syncs.md) |
 | [lone-copies](lone-copies) | Any | Counts the wake-ups, CPU and packets of small members' copies | [light-members](../light-members.md) |
 | [light-members.patch](light-members.patch) | `b4b13c85` | Fewer messages between a small member's copies | [light-members](../light-members.md) |
 | [matched-instructions.patch](matched-instructions.patch) | `23bb6eae` | Settlement by matched instructions | [protocols](../protocols.md) |
