@@ -24,6 +24,7 @@ That is 200 s among 600, or over 6 s of 32 cores. Their boots take about 40 s mo
 - **Each goes round the IDs from its own.** The far half have then asked before their turn comes, so no rule is needed for who dials.
 - **At most 16 first dials are open,** and fewer while greetings queue. No member is dialled twice until all have been once, and followers are not sent for one that is only asked.
 - **Failures close together put the rest off,** since a member that has yet to start will ask us. Without that, starts that are 2 s apart would cost two dials a pair.
+- **Repeats are 25 ms apart,** after the first 32. With three copies on a starved machine, one run had opened 180,000 connections for 4,950 pairs. Its logs had 2,400 refusals, so repeats are the likeliest cause.
 - **With copies, the hellos of 50 ms share one record.** Each waited for a round among the copies, at both ends.
 - **Followers give a question three seconds before they relay it,** and know one by a spare ALPN name. After one second, each late greeting cost its slow leader two more handshakes.
 - **A handshake no longer wakes the kernel's thread.** Its socket moves there once it is over.

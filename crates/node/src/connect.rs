@@ -146,6 +146,8 @@ impl Connector {
         if let Some(ip) = self.dial_from.filter(|ip| ip.is_ipv4() == target.is_ipv4()) {
             socket.bind(SocketAddr::new(ip, 0))?;
         }
+        // One that a follower holds will be dropped, and a reset is one packet where a close would be three.
+        sockopt::set_socket_linger(&socket, is_asking.then_some(Duration::ZERO))?;
         let mut connecting = pin!(socket.connect(target));
         let connected = match timeout(NEAR, &mut connecting).await {
             Ok(connected) => connected?,
@@ -164,6 +166,7 @@ impl Connector {
         };
         let connector = TlsConnector::from(config.clone());
         let mut stream = connector.connect(unused_name, prepare(connected)?).await?;
+        sockopt::set_socket_linger(stream.get_ref().0.get_ref(), None)?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         let mut connection = self.identify(stream.into(), is_for_charter.then_some(member))?;
         if connection.member != member {

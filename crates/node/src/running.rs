@@ -67,6 +67,8 @@ pub(crate) struct Running {
     unlisted: VecDeque<(Record, Handover, u64)>,
     /// When the last turn ended, if it left work.
     busy_since_us: Option<u64>,
+    /// Until it is over.
+    muster_began_us: Option<u64>,
     /// Input that just misses a batch waits for a whole sync more. So a busy kernel that has run out of work looks at its
     /// sockets again before it seals. It does so only once, since at the busiest every look finds more.
     is_at_last_look: bool,
@@ -87,6 +89,7 @@ impl Running {
         let sockets = Sockets::new(shared.clone());
         Self {
             errands: Errands::new(shared.clone(), tenure),
+            muster_began_us: engine.is_mustering().then(|| shared.now().steady_us),
             shown: Vec::new(),
             archiving: Archiving::new(&shared),
             shared,
@@ -276,6 +279,9 @@ impl Running {
         self.archiving.review(&self.shared, &self.engine);
         if self.engine.has_mustered() {
             self.log.note_mustered();
+            if let Some(began_us) = self.muster_began_us.take() {
+                tracing::info!("greeted the members in {} ms", (now.steady_us - began_us) / 1000);
+            }
         }
         let ended_us = self.shared.now().steady_us;
         self.port.note_turn(Duration::from_micros(ended_us - now.steady_us));

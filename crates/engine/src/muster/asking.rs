@@ -27,6 +27,9 @@ const FIRST_TYPICAL_US: u64 = 100_000;
 /// The time between two dials of one member. After a failure it is this short at first, and doubles.
 const AGAIN_US: u64 = 200_000;
 const SOON_US: u64 = 10_000;
+/// After so many such repeats, the rest are this far apart. Members that are slow to start would be slowed more by them.
+const FREE_REPEATS: u32 = 32;
+const REPEAT_GAP_US: u64 = 25_000;
 /// Dials that fail this close together show that members are still starting. Each of those will ask us.
 const CLOSE_DIALS: usize = 16;
 /// The rest are then put off by this much for each member, so many times at most.
@@ -48,6 +51,8 @@ pub(super) struct Asking {
     kept_us: u64,
     /// How many were undialled at the last failure.
     failed_at: Option<usize>,
+    repeats: u32,
+    repeat_at_us: u64,
     pause_us: u64,
     pauses: u32,
     paused_until_us: u64,
@@ -68,6 +73,8 @@ impl Asking {
             typical_us: FIRST_TYPICAL_US,
             kept_us: TYPICALS * FIRST_TYPICAL_US,
             failed_at: None,
+            repeats: 0,
+            repeat_at_us: 0,
             pauses: 0,
             paused_until_us: 0,
         }
@@ -101,6 +108,10 @@ impl Asking {
             if !is_connected(member) && self.places.iter().all(|(other, _)| *other != member) {
                 self.open.extend(first.map(|member| (member, now_us)));
                 self.places.push_back((member, now_us));
+                self.repeats += u32::from(first.is_none());
+                if self.repeats > FREE_REPEATS {
+                    self.repeat_at_us = now_us + REPEAT_GAP_US;
+                }
                 return Some(member);
             }
         }
@@ -110,7 +121,7 @@ impl Asking {
     pub fn wake_at(&self) -> Option<u64> {
         let due_us = match self.undialled.front() {
             Some(_) => self.paused_until_us,
-            None => self.dialled.first_key_value()?.0.0,
+            None => self.dialled.first_key_value()?.0.0.max(self.repeat_at_us),
         };
         let oldest = self.places.front().filter(|_| self.places.len() as u64 >= self.most_places());
         Some(due_us.max(oldest.map_or(0, |(_, at_us)| at_us + self.kept_us)))
@@ -138,9 +149,8 @@ impl Asking {
             let took_us = now_us - began_us;
             self.untaken.take_if(|untaken| untaken.contains(&member));
             self.least_us = Some(self.least_us.map_or(took_us, |least_us| least_us.min(took_us)));
-            // A queue must be noticed before it has grown.
-            let weight = if took_us > self.typical_us { 2 } else { 8 };
-            self.typical_us = ((weight - 1) * self.typical_us + took_us) / weight;
+            // It tends to the median, so that one slow machine does not slow the dials of the rest.
+            self.typical_us = took_us.clamp(self.typical_us * 3 / 4, self.typical_us * 4 / 3 + 1000);
             self.kept_us = (TYPICALS * self.typical_us).clamp(LEAST_KEPT_US, MOST_KEPT_US);
             self.earned_places += 1;
         }

@@ -103,3 +103,16 @@ fn a_member_that_starts_alone_is_soon_through_those_that_are_away() {
         assert!(tally.dials == MEMBERS - 1 && tally.end_us <= most_ms * 1000, "{} µs", tally.end_us);
     }
 }
+
+#[test]
+fn hundreds_of_members_that_refuse_are_dialled_again_only_a_few_at_a_time() {
+    let mut asking = Asking::new(id(0), (1..MEMBERS).map(id).collect());
+    let mut dials = 0;
+    for now_us in (0..3000).map(|step| step * STEP_US) {
+        while let Some(member) = asking.next_due(now_us, |_| false) {
+            asking.note_failure(now_us, member);
+            dials += 1;
+        }
+    }
+    assert!((MEMBERS + 50..MEMBERS + 150).contains(&dials), "{dials} dials");
+}
