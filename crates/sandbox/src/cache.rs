@@ -2,7 +2,7 @@
 //!
 //! A file is named by a hash of the module, of the checks and the rewriter, and of everything in wasmtime that affects its code. It
 //! holds a checksum, keyed by that name, and then the code. One that is torn, damaged or misplaced is compiled
-//! again, so nothing here needs a sync. The files are native code, so no other user may be able to write them.
+//! again. That takes a busy machine tens of seconds, so each is synced against a power cut. The files are native code, so no other user may be able to write them.
 
 use std::fs::{DirBuilder, File, FileTimes};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -72,9 +72,20 @@ impl Cache {
         if let Some(file) = file {
             let contents = [blake3::keyed_hash(name.as_bytes(), &code).as_bytes(), &code[..]].concat();
             let written = file.write_all_at(&contents, 0).and_then(|()| file.set_len(contents.len() as u64));
-            written.and_then(|()| self.trim()).unwrap_or_else(|error| warn(&error));
+            written
+                .and_then(|()| self.sync(&file))
+                .and_then(|()| self.trim())
+                .unwrap_or_else(|error| warn(&error));
         }
         Ok(code)
+    }
+
+    fn sync(&self, file: &File) -> io::Result<()> {
+        file.sync_all()?;
+        File::open(&self.dir)?.sync_all()?;
+        // The cache's own folder may be new. Its parent need not be ours to read.
+        _ = File::open(self.dir.join("..")).and_then(|parent| parent.sync_all());
+        Ok(())
     }
 
     fn trim(&self) -> io::Result<()> {
