@@ -50,6 +50,8 @@ the processor cannot follow early. `.cargo/config.toml` tells rustc that RELRO i
 
 **The frame** was [an old fault](footprints.md#a-stack-frame-of-470-kb) that had come back by another way. A follower's recovery is now boxed.
 
+Warm code gains nothing: `bench settle` made 11,800 and 11,400 swaps a core-second with both, beside 11,200 and 11,800 without.
+
 Runs like `main.toml` were overloaded by the machine's other work, so **nothing here was shown for the busiest kernel.** Its profile is as flat: vats 28%, tables 14%, of which 6 are misses in their indexes, the vats' owner 11%, and copying 6%.
 Fat LTO was given up after ten minutes of building. [It had gained nothing](memory.md#link-time-optimisation) warm, and every test program would pay for it.
 
