@@ -37,7 +37,7 @@ Ten kernels at 87 settlements a second, on a real disk, in pairs that ran at onc
 | All, with the timers | −7% | −18% | −17% |
 | The same, at a quieter time | −15% | −39% | −23% |
 
-The typical wait fell by 6 and 10%. At saturation, `bench settle --copies 3` ran at 0.97, 0.85 and 1.04 of the earlier rate in pairs, and at 0.55 in turn, for the same CPU a swap. The machine was too busy for those to decide anything.
+The typical wait fell by 6 and 10%. At saturation, `bench settle --copies 3` ran at 0.97, 0.85 and 1.04 of the earlier rate in pairs, and at 0.55, 1.40, 1.21 and 1.41 in turn, for about the same CPU a swap. The machine was too busy for those to decide anything.
 
 ## Wrong guesses
 
