@@ -23,10 +23,18 @@ pub struct Known {
 }
 
 /// Each is as narrow as its reason.
-pub const KNOWN: [Known; 5] = [
+pub const KNOWN: [Known; 6] = [
     Known {
         reason: "a `reason` is for people, and its `code` is the same",
         covers: |found| found.field() == "reason" && found.old.is_string() && found.new.is_string(),
+    },
+    Known {
+        reason: "an ID that its bank has voided is now `declined`, since no account was at fault",
+        covers: |found| {
+            found.field() == "code"
+                && (found.old.as_str(), found.new.as_str()) == (Some("no_account"), Some("declined"))
+                && found.parent()["reason"].as_str().is_some_and(|it| it.contains("has voided the ID"))
+        },
     },
     Known {
         reason: "a line whose time a restore has lost now gives the span in which it lies",
