@@ -154,8 +154,10 @@ impl Worker {
                 )
             }
         };
+        // Every ID of a pruned day is too old, whether or not it was used.
+        let is_kept = |it: &CorePayment| it.state != State::TooOld;
         let other =
-            self.find_in(days, &Claims { references, ..claims.clone() }, Direction::Out, |_| true).await?;
+            self.find_in(days, &Claims { references, ..claims.clone() }, Direction::Out, is_kept).await?;
         other.map_or(Ok(None), |_| Err(Refusal::new(409, "NARR", format!("a payment with {why}"))))
     }
 
