@@ -531,6 +531,7 @@ fn a_recovering_ledger_answers_no_question_with_a_guess() {
     ask!(
         id_state(1, "x"),
         await_id(1, "x"),
+        are_unused([(1, "x")],),
         is_incoming(1, "x"),
         too_old_through(),
         unended(),
