@@ -29,6 +29,30 @@ That is 200 s among 600, or over 6 s of 32 cores. Their boots take about 40 s mo
 - **Followers give a question three seconds before they relay it,** and know one by a spare ALPN name. After one second, each late greeting cost its slow leader two more handshakes.
 - **A handshake no longer wakes the kernel's thread.** Its socket moves there once it is over.
 
+- **The window follows the median greeting.** By the mean, one slow machine in twenty narrowed everyone's.
+
+## Measured
+
+All were single runs on a machine that other work left about a third of. So trust the counts more than the times. **`all-restart.toml` was not run with the final design.**
+
+| 100 members with three copies, all restarted | Connections in the whole run | Until all commit, s |
+|---|---|---|
+| Before | 497,000 | 42 |
+| Without the later relays, the spaced repeats or the median | 168,000 | 17 |
+| With the later relays | 251,000; 108,000 | 30; under 10 |
+
+In the simulator, 100 members make 11,236 dials for their 4,950 pairs if a question does not count as an answer, and under 7,425 if it does. The other changes were not measured apart.
+
+The second row's design went through a power cut of 20 machines with 600 members of three copies, twice. They made about 520,000 TCP dials in the first run, which is the floor of three for a pair. Both runs missed by far:
+
+- Musters ended 12 to 22 s after the power came back, with a third of the cores idle. The median is meant for that.
+- A few machines then stayed full for 40 to 80 s, and every kernel that led there answered nothing new. [The code cache](bugs/power-cut-lost-the-code-cache.md) is the suspect.
+- One machine started 6 to 9 s late, and kernels with a copy there elected no leader before it was up. That is not changed.
+
+## What stands in the way
+
+A question dials all three copies, and two of those connections are only held and dropped. Asking one at a time would need followers to turn a question away, and a second pass for leaders that only a relay reaches. It was not built.
+
 ## What failed
 
 **Going slowly only while other members are seen to ask.** That kept a lone start as quick as before, however far or silent its members were. But the sign needs greetings to get through.
