@@ -45,11 +45,16 @@ impl Bank {
     }
 
     async fn restart(&mut self, shop: &Workshop) {
+        self.restart_with(shop, &[]).await;
+    }
+
+    async fn restart_with(&mut self, shop: &Workshop, options: &[&str]) {
         self.worker = None;
         let mut command = Command::new(VATKEEP);
         command.args(["worker", "iso20022", &self.core, "--listen", &self.url["http://".len()..]]);
         command
             .args(["--banks", "banks.toml", "--secret", "secret"])
+            .args(options)
             .current_dir(self.at.0.parent().unwrap());
         let log = self.at.0.join("worker.log");
         _ = std::fs::remove_file(&log);
@@ -133,6 +138,27 @@ async fn banks(shop: &mut Workshop) -> (Process, [Bank; 3]) {
         .unwrap();
     vatkeep_node::files::write_file(&home.join("net/secret"), SECRET.as_bytes(), 0o600).unwrap();
     (network, [Bank::open(shop, "k1").await, Bank::open(shop, "k2").await, Bank::open(shop, "k3").await])
+}
+
+#[tokio::test]
+async fn a_payment_that_has_yet_to_come_is_not_taken_for_one_of_a_pruned_day() {
+    let mut shop = Workshop::new();
+    let (_network, [mut north, ..]) = banks(&mut shop).await;
+    north.restart_with(&shop, &["--deadline", "3"]).await;
+    assert!(north.insist(PAYMENT).await.starts_with("200 RJCT"));
+    north.at.ok("call ledger keep_for 0").await;
+    eventually("its day is pruned", async || {
+        north.at.ok(format!("call bank prune {}", jiff::Timestamp::now().as_millisecond() - 100)).await;
+        let page = north.at.call("ledger statement null 500").await;
+        north.at.ok(format!("call ledger prune '{}'", page["next"])).await;
+        north.post(&INQUIRY.replace("rent-1", "rent-9")).await == "410 DT01"
+    })
+    .await;
+
+    let header = "<TxInf><OrgnlGrpInf><OrgnlMsgId>later</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>\
+        <OrgnlCreDtTm>2026-03-07T10:00:00Z</OrgnlCreDtTm></OrgnlGrpInf>";
+    let undated = INQUIRY.replace("<IntrBkSttlmDt>2026-03-02</IntrBkSttlmDt>", "").replace("<TxInf>", header);
+    assert_eq!(north.post(&undated.replace("rent-1", "rent-9")).await, "200 PDNG NOOR");
 }
 
 #[tokio::test]
