@@ -106,14 +106,14 @@ class Bank:
         self.core = Ref(kernel.call(kernel.bank, "core"))
         self.start(program)
 
-    def start(self, program=PROGRAM):
+    def start(self, program=PROGRAM, *more):
         if self.worker:
             self.worker.kill()
         copy = self.kernel.leader()
         url = f"http://{copy.ip}:{copy.port + 1}/v1/refs/{self.core['$ref']}"
         words = [program, "worker", "iso20022", url, "--banks", "banks.toml", "--secret", "secret", "--listen", "127.0.0.1:0"]
         with open(f"{self.name}-worker.log", "a") as log:
-            self.worker = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, text=True)
+            self.worker = subprocess.Popen([*words, *more], stdout=subprocess.PIPE, stderr=log, text=True)
         self.url = self.worker.stdout.readline().split()[-1]
 
     def balance(self, account=ACCOUNT):
