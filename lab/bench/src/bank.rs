@@ -238,12 +238,6 @@ impl Bank {
         };
         let status: Status = match reply {
             Err(error) if error.is_backpressure() => return Ok(None),
-            // It was open when all the escrow's copies restarted. Nothing has moved, and its client is to try again.
-            Err(error)
-                if matches!(busy, Busy::Retry) && error.message.contains("could not measure an outage") =>
-            {
-                return Box::pin(self.submit(deal, busy)).await;
-            }
             reply => reply?.decode()?,
         };
         ensure!(status.id == id && status.applied, "settlement {id} was answered with {status:?}");
