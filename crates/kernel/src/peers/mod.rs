@@ -444,10 +444,10 @@ impl PairStep<'_> {
 
     /// If the member has no pair, it gets one for [`WHOEVER_ANSWERS`].
     fn pair_with_member(&mut self, member: KernelId) -> Result<PairId, Rejection> {
-        let members = self.history.members();
-        if let Some(pair) = self.peers.present(member).filter(|_| members.is_member(member)) {
+        if let Some(pair) = self.peers.present(member) {
             return Ok(pair);
         }
+        let members = self.history.members();
         if members.is_retired(member) || members.has_retired_us(member, members.latest(member)) {
             return Err(crate::graph::broken(Code::PeerRetired));
         }
