@@ -66,9 +66,9 @@ fn a_disk_that_hangs_for_good_still_loses_the_lead_and_patience_fades() {
 }
 
 /// Each machine has spells of a few seconds, at times of its own, in which its disk and its messages are slow, and its
-/// kernel now and then waits for that disk. Returns how many terms they cost.
+/// kernel now and then waits for that disk, for less than the 0.5 s that count as a hang. Returns how many terms they cost.
 fn run_crowded(world: &mut World, seconds: u64) -> u64 {
-    let (term, mut slow_until_step) = (world.status(1).term, [0; 3]);
+    let (term, mut slow_until_step, mut waits_in_a_row) = (world.status(1).term, [0; 3], 0);
     for step in 0..10 * seconds {
         for (copy, until_step) in (1..).zip(&mut slow_until_step) {
             if step >= *until_step + 40 && world.rng.u8(..40) == 0 {
@@ -79,7 +79,9 @@ fn run_crowded(world: &mut World, seconds: u64) -> u64 {
         }
         let leader = world.leader();
         let is_slow = leader > 0 && step < slow_until_step[leader as usize - 1];
-        if is_slow && world.rng.u8(..20) == 0 { hang(world, leader, 200, true) } else { world.run_ms(100) }
+        let waits = is_slow && world.rng.u8(..20) == 0 && waits_in_a_row < 2;
+        waits_in_a_row = if waits { waits_in_a_row + 1 } else { 0 };
+        if waits { hang(world, leader, 200, true) } else { world.run_ms(100) }
     }
     world.heal();
     world.status(1).term - term
