@@ -49,6 +49,8 @@ The second row's design went through a power cut of 20 machines with 600 members
 - A few machines then stayed full for 40 to 80 s, and every kernel that led there answered nothing new. [The code cache](bugs/power-cut-lost-the-code-cache.md) is the suspect.
 - One machine started 6 to 9 s late, and kernels with a copy there elected no leader before it was up. That is not changed.
 
+[A third cut](time-at-full-size.md#power-cuts), with the median and a synced cache, had every member commit within 32 s.
+
 ## What stands in the way
 
 A question dials all three copies, and two of those connections are only held and dropped. Asking one at a time would need followers to turn a question away, and a second pass for leaders that only a relay reaches. It was not built.

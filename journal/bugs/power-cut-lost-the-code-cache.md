@@ -4,4 +4,4 @@
 - **Cause:** The cache is all that those kernels share, and it was never synced. That this was the wait is an inference: no one looked at the machine's processes at the time.
 - **Fix:** The file and its folder are synced when a module has been compiled.
 - **Left:** A kernel that waits for another's compiler reads and hashes the file every 25 ms.
-- **Test:** None. It needs a power cut of real files.
+- **Test:** None. It needs a power cut of real files. In [the next such cut](../time-at-full-size.md#power-cuts) no machine stayed behind for so long.
