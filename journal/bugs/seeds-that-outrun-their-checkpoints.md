@@ -17,3 +17,8 @@ This is W52, and it is open. With [a draft of sketches](../alternatives/late-aud
 - **The seed is a slow one.** It was among those that settled late above, and it has shed a call in several versions. That is W13.
 - **A guess, from reading:** a recount reads the rows in the scheduler's background lane, so on that disk it may only be slow. No trace was read, so an audit that never ends is not ruled out.
 - **The next step** is to trace that seed, and see whether the audit's `rows_done` still rises. The patch is only the kernel's part of the draft, which is all that the simulator uses, and has not been run by itself.
+
+## After the changes for small members
+
+Of the 17 seeds with three copies that lab/sim/tests/seeds.rs has for W13, one shed a call at 53c2ba48, and three at 6c8ddd97. Two of those, 1459 and 11000491, had passed, and are now listed in `SHEDDING`.
+Any change of timing moves this fault among seeds, and eight of the 17 were ones that had to pass before. So the counts do not show that it has become likelier, but they do not rule that out. Neither seed was traced.
