@@ -187,6 +187,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [setting-up](setting-up.md): Why 600 members could not be set up, and what a deploy and a connection cost.
 - [national-on-many-machines](national-on-many-machines.md): A national network's load, on many machines.
 - [time-at-3ff6ef27](time-at-3ff6ef27.md): Where the time went at the full size, before small members were made cheap.
+- [small-members-measured](small-members-measured.md): What the work on small members gained, and what it cost.
 - [time-at-full-size](time-at-full-size.md): Where it goes now, and what stands in the way.
 
 ## Testing

@@ -33,7 +33,7 @@ That is 200 s among 600, or over 6 s of 32 cores. Their boots take about 40 s mo
 
 ## Measured
 
-All were single runs on a machine that other work left about a third of. So trust the counts more than the times. **`all-restart.toml` was not run with the final design.**
+All were single runs on a machine that other work left about a third of. So trust the counts more than the times. On an idle machine, `all-restart.toml` then opened 496,000 connections with the final design, and recovered in 15 s against its limit of 10.
 
 | 100 members with three copies, all restarted | Connections in the whole run | Until all commit, s |
 |---|---|---|
