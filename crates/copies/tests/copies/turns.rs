@@ -109,6 +109,23 @@ fn machines_that_are_slow_in_spells_keep_their_leader_but_not_one_that_is_dead_h
 }
 
 #[test]
+#[should_panic(expected = "the lead moved")]
+fn known_issue_the_lead_moves_if_all_disks_stall_and_the_leaders_is_the_first() {
+    for head_start_ms in 1..30 {
+        let mut world = World::with_seed(head_start_ms);
+        world.run_ms(1000);
+        let (leader, term) = (world.leader(), world.status(1).term);
+        world.machine(leader).disk_hangs = true;
+        world.run_ms(head_start_ms);
+        (1..=3).for_each(|copy| world.machine(copy).disk_hangs = true);
+        world.run_ms(2050 - head_start_ms);
+        (1..=3).for_each(|copy| world.machine(copy).disk_hangs = false);
+        world.run_ms(1000);
+        assert!(world.status(1).term == term, "the lead moved, {head_start_ms} ms: {:?}", world.notes);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the lead went on moving")]
 fn known_issue_pauses_of_over_half_a_second_in_turn_never_stop_moving_the_lead() {
     let mut world = World::with_seed(1);
