@@ -27,6 +27,19 @@ at the next, and end early a span that began in between.
 A module from an earlier SDK passes only an instant. Its call to `now` just before waiting does not mark a span, since
 `sleep_until(now() + span)` makes the same calls. Such modules behave as they did.
 
+## When every copy restarts
+
+The copies date the last record in memory, so a restart of all of them [left the outage unmeasured](bugs/restart-of-all-copies-was-unmeasured.md) unless the same one led again.
+
+| Option | Why not, or why |
+|---|---|
+| Each copy notes in a file when each record came, by its own clock | It would also outlast the loss of the last leader's machine. But it is one more write in every round, under the copy's lock. A note that is written less often goes stale if an earlier program appends meanwhile. |
+| Each leader stores how its followers' clocks stand to its own | Clocks drift over a tenure of months, so it must be written again and again. |
+| Let the last leader lead again | Its log may not be the most recent. |
+| **Ask the last leader what its clocks read** | Chosen. Three voters that have all restarted wait for each other anyway. The one clock is compared only with itself, and nothing is stored. |
+
+In 180 simulated restarts the doubt was at most 4 ms. The report has that machine's wall clock too, since the new leader's may be an hour off.
+
 ## The order of incarnations
 
 A machine that has lost everything cannot know the last number. When a peer shows a higher one, the kernel is either

@@ -95,8 +95,7 @@ removes or adds one export, and starts them again. The running digest is kept tr
 It has still not been run to its end. It needs about 29 GB, and nothing leaks: with 100 peers each copy had 28 MB, of which 16 were its reserve against a full disk, 8 its log and 4 its rows. Each copy of the hub had 440 MB.
 That run was cut short in its sweep, on a crowded machine.
 
-The hub's restart drops the swaps that are open, if another copy then leads, since it "could not measure an outage". That is W61, and it fails the benchmark.
-To measure it, each leader would have to store how its followers' machines' clocks stand to its own. That would not help after a power cut.
+The hub's restart [dropped the swaps that were open](bugs/restart-of-all-copies-was-unmeasured.md), if another copy then led, and that failed the benchmark.
 
 Most of the wait in the sweep was [a canvass that began again and again](bugs/sweeps-began-the-canvass-again-and-again.md). With 150 peers of one copy and 4,000 references, mending that took the sweep from 28 s to 7, the bystanders' p99
 from 2,081 ms to 362, and a peer's entries from 2,175 to 236. The machine was quieter in the second run. New incarnations still link to every member, and those syncs share the hub's disk.

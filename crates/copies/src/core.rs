@@ -3,11 +3,11 @@
 //! The store is never opened while a job on the last one is still out. A damaged store is erased only once the
 //! others are known to hold all that was confirmed, so a fault that strikes all three destroys nothing.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use vatkeep_store::{Disk, Entries, Entry, Error, Options, Result, SimDisk, Store, Throttle};
+use vatkeep_store::{Clocks, Disk, Entries, Entry, Error, Options, Result, SimDisk, Store, Throttle};
 
 use crate::{
     Config, Output, Packets, Status, Trouble,
@@ -79,6 +79,7 @@ pub(crate) struct Context {
     /// When the job that is out in [`Lane::Maintain`] began.
     pub maintaining_since_us: Option<u64>,
     pub has_certificate_expired: bool,
+    pub clocks: Option<(Clocks, RangeInclusive<u64>)>,
     /// A leader has said which incarnation runs. From then on this process heeds and passes on no request to end one.
     pub is_incarnation_settled: bool,
     /// This process began as the kernel's only copy.
@@ -234,6 +235,7 @@ impl Core {
             in_hand: None,
             maintaining_since_us: None,
             has_certificate_expired: false,
+            clocks: None,
             is_incarnation_settled: false,
             unfit_until_tick: 0,
             lost_term: None,
@@ -304,6 +306,11 @@ impl Core {
     /// No client could use this copy then, so it leaves the lead to another.
     pub fn watch_certificate(&mut self, has_expired: bool) {
         self.context.has_certificate_expired = has_expired;
+    }
+
+    /// This machine's clocks, as read at some time in that range. The next leader may measure its outage by them.
+    pub fn watch_clocks(&mut self, clocks: Clocks, read_us: RangeInclusive<u64>) {
+        self.context.clocks = Some((clocks, read_us));
     }
 
     /// However late it is called, it counts as on time: a copy that was paused must not blame the others.

@@ -27,7 +27,7 @@ mod status;
 mod tickets;
 mod transfer;
 
-use vatkeep_store::{Age, Store};
+use vatkeep_store::{Dating, Store};
 
 pub use crate::{
     core::{Core, Done, InHand, Job, Lane},
@@ -100,8 +100,8 @@ pub enum Output {
         tenure: u64,
         store: Store,
         copied: bool,
-        /// The age of the log's last record, and when it had that.
-        last_record: (Age, u64),
+        /// With the time at which it was so.
+        dating: (Dating, u64),
     },
     Written {
         ticket: u64,

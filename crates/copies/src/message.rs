@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
-use vatkeep_store::{Age, Entry, Position, SHARED_FORMAT, Share};
+use vatkeep_store::{Age, Clocks, Entry, Position, SHARED_FORMAT, Share};
 
 use crate::{
     Trouble,
@@ -65,6 +65,7 @@ impl Envelope {
                 report.stored_format,
                 aside,
                 (report.is_calm, report.expects_pulses),
+                report.clocks,
             )),
             Body::Raft(message) => encode(&(self, message.proof, end, aside)),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
@@ -104,6 +105,7 @@ impl Envelope {
         (envelope.may_wait, envelope.hearsay) = take(&mut rest);
         if let Body::Report(report) = &mut envelope.body {
             (report.is_calm, report.expects_pulses) = take(&mut rest);
+            report.clocks = take(&mut rest);
         }
         Some(envelope)
     }
@@ -262,6 +264,9 @@ pub(crate) struct Report {
     /// See [`Pulse::is_promised`].
     #[serde(skip)]
     pub expects_pulses: bool,
+    /// Its machine's, and the age of that reading.
+    #[serde(skip)]
+    pub clocks: Option<(Clocks, Age)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

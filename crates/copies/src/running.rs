@@ -629,7 +629,7 @@ impl Running {
     fn reload(&mut self, context: &mut Context) -> Result<()> {
         let (store, ballot) = (self.store().clone(), self.ballot());
         self.history = History::read(&store, self.lineage.map(|lineage| lineage.founder), self.paired_at)?;
-        self.freshness = Freshness::unknown(store.last().index, context.now_us);
+        self.freshness.forget_log(store.last().index, context.now_us);
         self.node = new_node(store, ballot, &self.history, context);
         self.unsynced.clear();
         self.health.synced();

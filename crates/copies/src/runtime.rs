@@ -19,7 +19,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use vatkeep_store::{Append, Disk, DueSync, Error, Event, Events, Options, Store, Tenure, spawn};
+use vatkeep_store::{Append, Clocks, Disk, DueSync, Error, Event, Events, Options, Store, Tenure, spawn};
 
 pub use self::alarm::Alarm;
 use crate::{Config, Core, InHand, Job, Lane, Output, Packets, Status, Trouble};
@@ -61,6 +61,8 @@ pub trait Post: Send + Sync {
     fn work_in_hand(&self) -> InHand;
     /// See [`Core::watch_certificate`].
     fn has_certificate_expired(&self) -> bool;
+    /// See [`Core::watch_clocks`].
+    fn read_clocks(&self) -> Option<Clocks>;
     /// Passes on what has come, unless a thread is sure to do so at once. The core would take that delay for a silence.
     fn before_tick(&self, inlet: &Inlet);
     /// A [`ReaderSync`] is slow, so another thread must take over the reading, if none has.
@@ -368,6 +370,8 @@ impl Shared {
 
     fn look_around(&self, core: &mut Core) {
         core.watch_certificate(self.post.has_certificate_expired());
+        let (before_us, clocks, after_us) = (self.now_us(), self.post.read_clocks(), self.now_us());
+        clocks.into_iter().for_each(|clocks| core.watch_clocks(clocks, before_us..=after_us));
         self.post.take_packets().into_iter().for_each(|(to, packets)| core.count_packets(to, packets));
     }
 
@@ -386,14 +390,14 @@ impl Shared {
                 Output::Notice(bytes) => self.post.notice(bytes),
                 Output::Errand(bytes) => self.post.errand(bytes),
                 Output::Incarnation(number) => (self.events)(Event::Incarnation(number)),
-                Output::Lead { tenure, store, copied, last_record: (age, at_us) } => {
+                Output::Lead { tenure, store, copied, dating: (dating, at_us) } => {
                     *self.last_status.lock() = (Instant::now(), core.status());
                     let log = LeaderLog { shared: self.clone(), tenure, staged: Vec::new(), last_ticket: 0 };
                     (self.events)(Event::Lead(Tenure {
                         store,
                         copied,
                         is_space_low: false,
-                        last_record: Some((age, self.began + Duration::from_micros(at_us))),
+                        dating: Some((dating, self.began + Duration::from_micros(at_us))),
                         log: Box::new(log),
                     }));
                 }

@@ -11,7 +11,7 @@ use vatkeep_wire::{
 use crate::{
     Boot, BootError, Kernel, Limits, MachineTime, Now, Start, Storage,
     clients::ClientPart,
-    clock::{Clock, UNMEASURED},
+    clock::{self, Clock, HeardTime, UNMEASURED},
     commit::Log,
     graph::Graph,
     history::{Found, History, Past},
@@ -42,6 +42,7 @@ pub struct Recovery {
     boot: Boot,
     machine: Option<MachineTime>,
     last_record_ms: (u64, u64),
+    heard: Vec<HeardTime>,
     secrets: Secrets,
     meta: Result<(Meta, Vec<u64>), BootError>,
 }
@@ -113,6 +114,7 @@ impl Recovery {
             boot,
             machine: None,
             last_record_ms: UNMEASURED,
+            heard: Vec::new(),
             secrets,
             meta,
         }
@@ -129,6 +131,12 @@ impl Recovery {
     pub fn last_record_between(self, least_us: u64, most_us: u64) -> Self {
         let most_ms = if most_us == u64::MAX { u64::MAX } else { most_us / 1000 + 1 };
         Self { last_record_ms: (least_us / 1000, most_ms), ..self }
+    }
+
+    /// Lets spans count the time since the last boot, if that was on one of these machines. Ages are as of `boot.now`.
+    #[must_use]
+    pub fn beside_machines(self, heard: Vec<HeardTime>) -> Self {
+        Self { heard, ..self }
     }
 
     /// For the test kit, where the shipped vats of 0.6 must run to store what an upgrade then opens.
@@ -219,6 +227,7 @@ impl Recovery {
             boot,
             machine,
             last_record_ms,
+            heard,
             mut secrets,
             ..
         } = self;
@@ -228,6 +237,7 @@ impl Recovery {
         // The store may have come from a clone of this machine, whose clock has the same name and another reading.
         last_anchor.machine.take_if(|_| boot.start != Start::Resume);
         let last_record_ms = if boot.start == Start::Resume { last_record_ms } else { UNMEASURED };
+        let last_record_ms = clock::narrow(last_record_ms, &heard, meta.uptime_ms, &last_anchor);
         let (clock, anchor) = Clock::resume(boot.now, machine, last_record_ms, meta.uptime_ms, last_anchor);
         db.anchor.put(0, anchor);
 

@@ -22,6 +22,15 @@ pub struct MachineTime {
     pub us: u64,
 }
 
+/// A reading of the clocks of another copy's machine.
+#[derive(Clone, Copy, Debug)]
+pub struct HeardTime {
+    pub machine: MachineTime,
+    pub wall: Time,
+    /// The least and the most time since.
+    pub age_us: (u64, u64),
+}
+
 /// The wall clock and the machine's agree if they differ by no more.
 const AGREEMENT_MS: u64 = 1000;
 /// The least and the most of a downtime of which nothing is known.
@@ -57,17 +66,32 @@ pub(crate) struct Clock {
 }
 
 /// The least and the most time that has passed since the moment `saved`, if the machine's clock has run on since `last`.
-fn measure(now: Now, machine: Option<MachineTime>, saved: Moment, last: &Anchor) -> Option<(u64, u64)> {
+fn measure(wall: Time, machine: Option<MachineTime>, saved: Moment, last: &Anchor) -> Option<(u64, u64)> {
     let (then, machine) = last.machine.zip(machine).filter(|(then, now)| then.clock == now.clock)?;
     let by_machine = (last.moment.0 + machine.us.checked_sub(then.us)? / 1000).saturating_sub(saved.0);
     let saved_wall = last.wall_lead_ms.map(|lead| saved.0.wrapping_add_signed(lead));
     // A clone of the machine has a clock of the same name. A wall clock that has gone back is no witness.
-    Some(match saved_wall.and_then(|saved| now.wall.0.checked_sub(saved)) {
+    Some(match saved_wall.and_then(|saved| wall.0.checked_sub(saved)) {
         Some(by_wall) if by_wall.abs_diff(by_machine) > AGREEMENT_MS => {
             (by_wall.min(by_machine), by_wall.max(by_machine))
         }
         _ => (by_machine, by_machine),
     })
+}
+
+/// The least and the most time since the last record, by the copies' `dated` or by the clock that `last` was set by,
+/// whichever leaves less doubt.
+pub(crate) fn narrow(dated: (u64, u64), heard: &[HeardTime], uptime_ms: u64, last: &Anchor) -> (u64, u64) {
+    let saved = Moment(uptime_ms + last.downtime_ms);
+    let measure_after = |it: &HeardTime, us: u64| {
+        let machine = MachineTime { us: it.machine.us.checked_add(us)?, ..it.machine };
+        measure(Time(it.wall.0.checked_add(us / 1000)?), Some(machine), saved, last)
+    };
+    let measured = heard
+        .iter()
+        .filter_map(|it| Some((measure_after(it, it.age_us.0)?.0, measure_after(it, it.age_us.1)?.1 + 1)));
+    measured
+        .fold(dated, |best, it| std::cmp::min_by_key(best, it, |(least, most)| most.saturating_sub(*least)))
 }
 
 impl Clock {
@@ -81,7 +105,7 @@ impl Clock {
         last: Anchor,
     ) -> (Self, Anchor) {
         let saved = Moment(uptime_ms + last.downtime_ms);
-        let (mut least_ms, most_ms) = measure(now, machine, saved, &last).unwrap_or(last_record_ms);
+        let (mut least_ms, most_ms) = measure(now.wall, machine, saved, &last).unwrap_or(last_record_ms);
         let mut gaps = last.gaps;
         let has_run = saved.0 > 0 || last.wall_lead_ms.is_some();
         if most_ms > least_ms && has_run {

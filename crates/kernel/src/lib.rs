@@ -49,7 +49,7 @@ pub use api::*;
 pub use boot::Recovery;
 pub use clients::Traffic;
 pub use clients::revival::Standing;
-pub use clock::MachineTime;
+pub use clock::{HeardTime, MachineTime};
 pub use history::History;
 pub use limits::Limits;
 pub use operate::{Closing, ReferenceId, URLS_SUSPENDED, UrlNews};

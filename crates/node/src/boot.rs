@@ -1,22 +1,22 @@
 //! From a store to a running kernel.
 
+mod clocks;
 mod standby;
 
 use std::{
-    fs,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::{Result, anyhow, ensure};
 use vatkeep_abi::{CodeId, Delivery, End, Host, Progress, SlowWork, Vm};
 use vatkeep_engine::{Engine, Options};
-use vatkeep_kernel::{Boot, BootError, Kernel, MachineTime, Now, Recovery, Start, Storage};
+use vatkeep_kernel::{Boot, BootError, Kernel, Now, Recovery, Start, Storage};
 use vatkeep_sandbox::{Compiler, Sandbox};
-use vatkeep_store::{Age, Reader, Store};
+use vatkeep_store::{Dating, Reader, Store};
 use vatkeep_wire::Incarnation;
 
-pub(crate) use self::standby::Standby;
+pub(crate) use self::{clocks::MachineClock, standby::Standby};
 use crate::{Config, outlets::Outlets, random, shared::Shared};
 
 /// The checkpoint as the kernel reads it. A read that fails unwinds to [`unless_unreadable`].
@@ -150,7 +150,7 @@ pub(crate) fn boot(
     is_copied: bool,
     copies: Option<vatkeep_copies::Status>,
     mut standby: Option<Standby>,
-    last_record: Option<(Age, Instant)>,
+    dating: Option<(Dating, Instant)>,
 ) -> Result<Booted> {
     let began = Instant::now();
     let (config, dir) = (&shared.config, &shared.dir);
@@ -182,23 +182,13 @@ pub(crate) fn boot(
     let key = shared.members().lasting_secret;
     let replayed = standby.as_ref().map_or(0, |it| it.through).max(store.snapshot().position().index);
     let behind = store.last().index.saturating_sub(replayed);
-    let last_move = crate::moving::last_move(dir)?;
+    let clock = MachineClock::of(shared)?;
     let mut start_as = |start| {
         let (recovery, reader) = match standby.take().and_then(|standby| standby.finish(store)) {
             Some(replayed) => replayed,
             None => replay(config, Runner::new(shared, has_copies), store, key)?,
         };
-        let age =
-            || last_record.map_or(Age::UNKNOWN, |(age, at)| age.after_us(at.elapsed().as_micros() as u64));
-        let (least_us, now, most_us) = (age().least_us, shared.now(), age().most_us);
-        Ok((
-            recovery
-                .at(now, start)
-                .on_machine(machine_time(config.copies.as_ref().map(|it| it.this), &last_move))
-                .last_record_between(least_us, most_us)
-                .boot(&roster)?,
-            reader,
-        ))
+        Ok((clocks::date(recovery, shared, start, clock, dating.as_ref()).boot(&roster)?, reader))
     };
     let recovered = match start_as(start) {
         _ if store.is_empty() && !dir.may_start_empty()? => Err(BootError::Empty),
@@ -270,19 +260,6 @@ pub(crate) fn stored_kernel(config: &Config, store: &Store) -> Result<Option<Ker
     }
 }
 
-/// The monotonic clock, which every process shares from one start of the operating system to the next, unless a time
-/// namespace shifts it. Machines that were cloned with their memory have one boot ID and different clocks, so a clock is
-/// also named for the copy that reads it, and for the move that brought its store.
-fn machine_time(copy: Option<u64>, last_move: &str) -> Option<MachineTime> {
-    let read = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
-    let us = Duration::try_from(read).ok()?.as_micros() as u64;
-    let mut name = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
-    name.extend(fs::read("/proc/self/timens_offsets").unwrap_or_default());
-    name.extend(copy.iter().flat_map(|copy| copy.to_le_bytes()));
-    name.extend(last_move.bytes());
-    Some(MachineTime { clock: *blake3::hash(&name).as_bytes().first_chunk()?, us })
-}
-
 /// [`Recovery::at`] says later when and how it starts.
 fn begin_recovery(config: &Config, runner: Runner, reader: &Reader, key: [u8; 32]) -> Recovery {
     let boot = Boot { id: config.id, now: Now::default(), entropy: random(), key, start: Start::Resume };
@@ -301,14 +278,4 @@ fn replay(
         recovery.replay(&record.unwrap_or_else(unwind))?;
     }
     Ok((recovery, reader))
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn a_steady_clock_belongs_to_one_copy() {
-        let clock = |copy| super::machine_time(Some(copy), "").unwrap().clock;
-        assert_eq!(clock(1), clock(1));
-        assert_ne!(clock(1), clock(2));
-    }
 }

@@ -305,16 +305,15 @@ impl EventLoop {
 
     /// Inlined, its large stack frame would be probed page by page at every turn of the loop.
     #[inline(never)]
-    fn lead(&mut self, Tenure { store, copied, is_space_low, last_record, mut log }: Tenure) -> Result<()> {
+    fn lead(&mut self, Tenure { store, copied, is_space_low, dating, mut log }: Tenure) -> Result<()> {
         let (copies, standby) = (self.copies().map(Copies::status), self.standby.take());
-        let booted =
-            match unless_unreadable(|| boot(&self.shared, &store, copied, copies, standby, last_record)) {
-                Ok(booted) => booted?,
-                Err(error) => {
-                    log.fail(error);
-                    return Ok(());
-                }
-            };
+        let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, copies, standby, dating)) {
+            Ok(booted) => booted?,
+            Err(error) => {
+                log.fail(error);
+                return Ok(());
+            }
+        };
         let mut figures = lock(&self.shared.figures);
         figures.boots += 1;
         figures.store = Some(store);

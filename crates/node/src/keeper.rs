@@ -7,10 +7,11 @@ use bytes::Bytes;
 use tokio::{runtime::Handle, sync::mpsc};
 use vatkeep_api::node::{CopiesInfo, CopyInfo, CopyRole};
 use vatkeep_copies::{Copies, InHand, Inlet, Packets, Role};
-use vatkeep_store::{Disk, Events, Options, Solo, Store};
+use vatkeep_store::{Clocks, Disk, Events, Options, Solo, Store};
 use vatkeep_wire::KernelId;
 
 use crate::{
+    boot::MachineClock,
     carrier::{Carrier, Loan, Readers},
     connect::listen,
     mailbox::Input,
@@ -28,6 +29,7 @@ struct Post {
     readers: Arc<Readers>,
     /// Each replaces what its sender said before, and is not sent again.
     notices: mpsc::UnboundedSender<Bytes>,
+    clock: Option<MachineClock>,
 }
 
 /// Whatever is sent is heard on that runtime, in order.
@@ -91,6 +93,10 @@ impl vatkeep_copies::Post for Post {
         self.shared.certificate_fault().is_some()
     }
 
+    fn read_clocks(&self) -> Option<Clocks> {
+        self.clock?.read(self.shared.now().wall)
+    }
+
     fn before_tick(&self, inlet: &Inlet) {
         self.readers.before_tick(inlet);
     }
@@ -138,7 +144,12 @@ impl Keeper {
         let readers = Readers::new(shared.clone())?;
         let hearer = shared.clone();
         let notices = in_turn(&shared.side, move |bytes: Bytes| hearer.hear_roster_notice(&bytes));
-        let post = Arc::new(Post { shared: shared.clone(), readers: readers.clone(), notices });
+        let post = Arc::new(Post {
+            shared: shared.clone(),
+            readers: readers.clone(),
+            notices,
+            clock: MachineClock::of(shared)?,
+        });
         let copies = Arc::new(Copies::start(disk, options, settings, events, post)?);
         lock(&shared.figures).copies = Arc::downgrade(&copies);
         shared.announce_roster();

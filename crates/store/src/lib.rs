@@ -35,7 +35,7 @@ use std::{
     io,
 };
 
-pub use age::Age;
+pub use age::{Age, Clocks, Dating};
 pub use disk::{Disk, File, Identity, PacedFile, RealDisk, SimDisk};
 pub use log::{Entries, Entry, Kind, Position, Tail};
 pub use pace::Turns;

@@ -48,8 +48,8 @@ pub struct Tenure {
     pub copied: bool,
     /// Until an [`Event::SpaceLow`] says otherwise.
     pub is_space_low: bool,
-    /// The age of the log's last record, if copies have dated it, and when it had that.
-    pub last_record: Option<(crate::Age, Instant)>,
+    /// What the copies knew, if there are any, and when.
+    pub dating: Option<(crate::Dating, Instant)>,
     pub log: Box<dyn Append>,
 }
 
@@ -256,7 +256,7 @@ fn serve(store: Store, bell: &Arc<Bell>, events: &Events) -> Result<()> {
         maintainer: Bell::default(),
     });
     let log = Box::new(SoloLog { syncer: syncer.clone(), last_ticket: 0, has_staged: false });
-    events(Event::Lead(Tenure { copied: store.is_copied(), is_space_low, last_record: None, store, log }));
+    events(Event::Lead(Tenure { copied: store.is_copied(), is_space_low, dating: None, store, log }));
     let its_syncer = syncer.clone();
     let mut maintainer = Some(spawn("checkpoint", move || {
         if let Err(error) = maintain(&its_syncer) {

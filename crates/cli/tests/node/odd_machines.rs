@@ -267,8 +267,8 @@ async fn a_call_waits_while_no_thread_can_be_started() {
     assert_eq!(account.unwrap()["balance"], 1_000_000_000);
 }
 
-#[tokio::test]
-async fn an_open_settlement_commits_after_a_failover_to_a_machine_with_another_clock() {
+/// The fault strikes the escrow's leader while a settlement is open. The other copies' clocks are an hour ahead.
+async fn commits_through(fault: impl AsyncFnOnce(&Bank, Slot)) {
     let bank = bank_on(odd_network(3)).await;
     bank.pay().await;
     let leader = whole(&bank, 0).await;
@@ -282,9 +282,29 @@ async fn an_open_settlement_commits_after_a_failover_to_a_machine_with_another_c
     let fail_over = async {
         let holds = async || client.call::<Value>(bank.ledgers[0], "holds", &json!([])).await.unwrap();
         until(holds, |page| page["rows"][0].is_object()).await;
-        bank.network.kill(leader);
+        fault(&bank, leader).await;
         remote.iter().for_each(|&slot| bank.network.start(slot).unwrap());
     };
     let (status, ()) = tokio::join!(client.call::<Value>(bank.escrow, "settle", &settlement), fail_over);
     assert_eq!(status.unwrap()["outcome"], "committed");
+}
+
+#[tokio::test]
+async fn an_open_settlement_commits_after_a_failover_to_a_machine_with_another_clock() {
+    commits_through(async |bank, leader| bank.network.kill(leader)).await;
+}
+
+#[tokio::test]
+async fn an_open_settlement_commits_after_all_copies_restart_and_another_leads() {
+    commits_through(async |bank, leader| {
+        for _ in 0..50 {
+            (0..3).for_each(|copy| bank.network.kill(Slot { copy, ..leader }));
+            (0..3).for_each(|copy| bank.network.start(Slot { copy, ..leader }).unwrap());
+            if whole(bank, 0).await != leader {
+                return;
+            }
+        }
+        panic!("the same copy led each time");
+    })
+    .await;
 }

@@ -48,6 +48,7 @@ fn report(trouble: Trouble) -> Body {
         vouches: false,
         stored_format: 0,
         is_calm: false,
+        clocks: None,
         expects_pulses: false,
     }))
 }

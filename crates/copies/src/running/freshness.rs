@@ -6,10 +6,12 @@
 //! - A record was written before it came, and after any report of its leader's whose log ended short of it.
 //! - Each report gives the age of its sender's last record, which serves any copy that has the same one. A leader knows
 //!   that age exactly, and reports just before it hands over, so its heir knows it to within a round trip.
+//! - If all have restarted, none knows that age. But the last leader's kernel stored a reading of its machine's clock. So
+//!   each report gives that clock again, and the next leader's kernel measures by it, as that copy's own would have.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use vatkeep_store::{Age, Entry, Kind, Position};
+use vatkeep_store::{Age, Clocks, Dating, Entry, Kind, Position};
 
 use super::Running;
 use crate::{
@@ -28,12 +30,29 @@ pub(super) struct Freshness {
     known: (Age, u64),
     /// Where a leader's log ended, and a time before it wrote any more. The oldest is first.
     marks: VecDeque<(Position, u64)>,
+    /// The last reading of each other copy's clocks, its age, and when it had that.
+    clocks: BTreeMap<u64, (Clocks, Age, u64)>,
+    /// No report that this session takes was sent earlier.
+    opened_at_us: u64,
+}
+
+pub(super) fn own_clocks(context: &Context) -> Option<(Clocks, Age)> {
+    let (clocks, read_us) = context.clocks.as_ref()?;
+    let [least_us, most_us] = [read_us.end(), read_us.start()].map(|us| context.now_us.saturating_sub(*us));
+    Some((*clocks, Age { least_us, most_us }))
 }
 
 impl Freshness {
     /// For a log that ends at this index, and of whose records nothing is known.
     pub fn unknown(record_index: u64, now_us: u64) -> Self {
-        Self { record_index, known: (Age::UNKNOWN, now_us), marks: VecDeque::new() }
+        let (marks, clocks) = Default::default();
+        Self { record_index, known: (Age::UNKNOWN, now_us), marks, clocks, opened_at_us: now_us }
+    }
+
+    /// The log has been replaced by one that ends at this index.
+    pub fn forget_log(&mut self, record_index: u64, now_us: u64) {
+        (self.record_index, self.known) = (record_index, (Age::UNKNOWN, now_us));
+        self.forget_marks();
     }
 
     pub fn age(&self, now_us: u64) -> Age {
@@ -77,6 +96,28 @@ impl Freshness {
 }
 
 impl Running {
+    /// A copy that is out of reach may have led on since its last report, by a clock that stood still meanwhile.
+    pub(super) fn dating(&self, context: &Context) -> Dating {
+        let is_reachable = |copy| self.links.get(copy).is_some_and(|link| link.is_reachable(context.tick));
+        let heard = self.freshness.clocks.iter().filter(|(copy, _)| is_reachable(*copy));
+        let clocks =
+            heard.map(|(_, (clocks, age, us))| (*clocks, age.after_us(context.now_us.saturating_sub(*us))));
+        Dating { last_record: self.freshness.age(context.now_us), clocks: clocks.collect() }
+    }
+
+    /// For any report.
+    pub(super) fn hear_clocks(&mut self, context: &Context, from: u64, report: &Report) {
+        let freshness = &mut self.freshness;
+        let Some((clocks, age)) = report.clocks else {
+            freshness.clocks.remove(&from);
+            return;
+        };
+        let on_the_way_us =
+            context.now_us.saturating_sub(report.vitals.echo_us.unwrap_or(freshness.opened_at_us));
+        let age = Age { most_us: age.most_us.saturating_add(on_the_way_us), ..age };
+        freshness.clocks.insert(from, (clocks, age, context.now_us));
+    }
+
     /// For a report from a copy of this lineage.
     pub(super) fn date_by(&mut self, context: &Context, report: &Report) {
         let Some(sent_after_us) = report.vitals.echo_us else { return };

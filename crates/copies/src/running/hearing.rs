@@ -208,6 +208,7 @@ impl Running {
         if from == self.node.raft.leader_id && lineage == self.lineage {
             self.store().keep_log_from(report.keep_from);
         }
+        self.hear_clocks(context, from, &report);
         if lineage == self.lineage {
             self.date_by(context, &report);
             self.screen_report(&report);

@@ -136,8 +136,8 @@ impl Running {
             self.tickets = Some(Tickets::new(context.tenures, term));
             let (store, tenure) = (self.store().clone(), context.tenures);
             let copied = self.is_backup(context);
-            let last_record = (self.freshness.age(context.now_us), context.now_us);
-            context.outputs.push_back(Output::Lead { tenure, copied, store, last_record });
+            let dating = (self.dating(context), context.now_us);
+            context.outputs.push_back(Output::Lead { tenure, copied, store, dating });
             // The others date the tenure's first records by this.
             self.report_to_all(context);
             self.tell_of_space(context);

@@ -108,6 +108,7 @@ impl Running {
             stored_format: store.format(),
             is_calm: self.calm.told,
             expects_pulses: self.has_busy_leader(),
+            clocks: super::freshness::own_clocks(context),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
         self.links.entry(copy).and_modify(|link| link.reported_at_tick = context.tick);

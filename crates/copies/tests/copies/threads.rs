@@ -38,6 +38,10 @@ impl Post for Postbox {
         [None; 2]
     }
 
+    fn read_clocks(&self) -> Option<vatkeep_store::Clocks> {
+        None
+    }
+
     fn has_certificate_expired(&self) -> bool {
         false
     }

@@ -549,8 +549,8 @@ impl World {
                         machine.delay_us + if kernel.is_some() { self.leading_delay_us } else { 0 };
                     self.send(copy, to, bytes, (delay_us, machine.loss_per_mille))
                 }
-                (Output::Lead { tenure, store, copied, last_record: (age, at_us) }, kernel) => {
-                    self.told_age = age.after_us(self.now_us - at_us);
+                (Output::Lead { tenure, store, copied, dating: (dating, at_us) }, kernel) => {
+                    self.told_age = dating.last_record.after_us(self.now_us - at_us);
                     self.told_copied.push(copied);
                     assert!(
                         machine.format >= self.confirmed_format,

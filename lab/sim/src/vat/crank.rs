@@ -191,6 +191,11 @@ impl<'a> Crank<'a> {
         Deadline::Steady(Moment(self.host.moment().0 + ms))
     }
 
+    /// The steady clock, and the most that it may have missed since `since`.
+    pub fn steady_ms(&mut self, since: u64) -> (u64, u64) {
+        (self.host.moment().0, self.host.uncounted_ms(Moment(since)))
+    }
+
     pub(super) fn due(&mut self, deadline: Option<Deadline>) -> Option<Due> {
         Some(match deadline? {
             Deadline::Wall(time) => Due::Wall(time),

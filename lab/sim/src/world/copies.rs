@@ -129,8 +129,10 @@ impl World {
         let leader = self.machines[machine].leader.as_ref();
         let is_host_failing = leader.is_some_and(|leader| leader.engine.kernel().is_host_failing());
         let is_tick_due = now_us >= self.machines[machine].tick_at_us;
+        let clocks = self.machines[machine].clocks(machine, now_us);
         let Some(core) = self.core(machine).filter(|_| passes) else { return };
         core.set_time(now_us);
+        core.watch_clocks(clocks, now_us..=now_us);
         match chore {
             CopyChore::Tick if !is_tick_due => return,
             CopyChore::Tick => {
@@ -199,10 +201,10 @@ impl World {
                 let delay_us = if self.rng.u32(..500) == 0 { self.rng.u64(..100_000) } else { 200 };
                 self.plan(to, delay_us, Chore::Copy(CopyChore::Receive { from: machine, bytes }));
             }
-            Output::Lead { tenure, store, copied, last_record: (age, at_us) } => {
+            Output::Lead { tenure, store, copied, dating: (dating, at_us) } => {
                 self.count("leaders elected");
                 if let Err(error) =
-                    self.boot(machine, &store, copied, tenure, age.after_us(self.now_us - at_us))
+                    self.boot(machine, &store, copied, tenure, dating.after_us(self.now_us - at_us))
                 {
                     self.core(machine).expect("it has just spoken").fail(tenure, error.clone());
                     self.fail(machine, error);

@@ -140,7 +140,7 @@ impl World {
         self.skew_machine_clock(self.machine_of(kernel), skew_ms);
     }
 
-    pub(crate) fn skew_machine_clock(&mut self, machine: usize, skew_ms: i64) {
+    pub fn skew_machine_clock(&mut self, machine: usize, skew_ms: i64) {
         self.say(format_args!("FAULT: the wall clock of m{machine} is now off by {skew_ms} ms"));
         self.machines[machine].clock_skew_ms = skew_ms;
     }

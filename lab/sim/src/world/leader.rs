@@ -11,7 +11,7 @@ use std::{
 
 use vatkeep_engine::{Action, Closing, ConnId, Engine, Options};
 use vatkeep_kernel::{Boot, LinkError, Recovery, Request, Start, admin::Command};
-use vatkeep_store::{Age, Error, Reader, Store};
+use vatkeep_store::{Age, Clocks, Dating, Error, Reader, Store};
 
 use super::{
     World,
@@ -87,7 +87,7 @@ impl World {
         store: &Store,
         is_copied: bool,
         tenure: u64,
-        last_record: Age,
+        Dating { last_record, clocks }: Dating,
     ) -> Result<(), Error> {
         let (kernel, term) = (self.machines[machine].kernel, store.last().term);
         let History { checkpoint: reader, tail, position } = History::of(store)?;
@@ -146,6 +146,11 @@ impl World {
             savepoints: Default::default(),
         });
         let pages = PageCache::default();
+        let hear = |(it, age): (Clocks, Age)| vatkeep_kernel::HeardTime {
+            machine: vatkeep_kernel::MachineTime { clock: it.name, us: it.monotonic_us },
+            wall: vatkeep_abi::Time(it.wall_ms),
+            age_us: (age.least_us, age.most_us),
+        };
         let (incarnation, engine) = reading(|| {
             let mut recovery = Recovery::new(
                 Box::new(ColdRows(Rows(reader.clone()), pages.clone())),
@@ -154,7 +159,8 @@ impl World {
                 boot,
             )
             .on_machine(Some(self.machines[machine].time(machine, self.now_us)))
-            .last_record_between(last_record.least_us, last_record.most_us);
+            .last_record_between(last_record.least_us, last_record.most_us)
+            .beside_machines(clocks.into_iter().map(hear).collect());
             tail.iter().for_each(|record| recovery.replay(record).expect("a kernel can read its own log"));
             let mut booted = recovery.boot(&roster).expect("a kernel boots from its own store");
             booted.set_meter(Box::new(meter));

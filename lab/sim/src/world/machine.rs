@@ -6,7 +6,7 @@
 use vatkeep_abi::Time;
 use vatkeep_copies::Core;
 use vatkeep_kernel::{MachineTime, Now};
-use vatkeep_store::{Error, SimDisk};
+use vatkeep_store::{Clocks, Error, SimDisk};
 
 use super::{
     Event, World,
@@ -96,6 +96,11 @@ impl Machine {
     pub fn time(&self, number: usize, now_us: u64) -> MachineTime {
         let clock = (u128::from(self.powered_us) << 64 | number as u128).to_le_bytes();
         MachineTime { clock, us: now_us - self.powered_us }
+    }
+
+    pub fn clocks(&self, number: usize, now_us: u64) -> Clocks {
+        let MachineTime { clock, us } = self.time(number, now_us);
+        Clocks { name: clock, monotonic_us: us, wall_ms: self.now(now_us, 0).wall.0 }
     }
 
     pub fn catch_up_with(&mut self, wall: Time, now_us: u64) {

@@ -44,7 +44,7 @@ impl World {
         let solo = Solo { store: store.clone(), is_syncing: false, is_maintaining: false };
         self.machines[machine].process = Some(Process::Solo(solo));
         self.plan_maintenance(machine, 0);
-        self.boot(machine, &store, store.is_copied(), 0, vatkeep_store::Age::UNKNOWN)
+        self.boot(machine, &store, store.is_copied(), 0, vatkeep_store::Dating::UNKNOWN)
     }
 
     /// Returns the record's ticket, which is its index.
