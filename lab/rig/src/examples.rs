@@ -123,30 +123,22 @@ pub fn is_backpressure(text: &str) -> bool {
     text.contains("OutboxFull") || text.contains("QueueFull")
 }
 
-/// Connects each ledger under its name, so that legs may name it through the escrow's root. It repeats what the escrow says
-/// may be repeated.
+/// Connects each ledger under its name, so that legs may name it through the escrow's root. Only backpressure is waited out, so
+/// a ledger that has not answered within the escrow's own limit fails the run.
 pub async fn connect_all(client: &Client, escrow: Ref, ledgers: &[(String, Ref)]) -> Result<(), Error> {
     #[derive(Deserialize)]
     struct Unconnected {
         ledger: String,
         error: String,
     }
-    let may_repeat = |text: &str| {
-        is_backpressure(text)
-            || ["has not answered", "repeat it", "has not recorded"].iter().any(|it| text.contains(it))
-    };
     let mut left = ledgers.to_vec();
     loop {
         let failures: Vec<Unconnected> = match client.call(escrow, "connect_all", &(&left,)).await {
             // The module of an earlier release, with which this one is being compared, needs none.
             Err(Error { code: Code::NoSuchMethod, .. }) => return Ok(()),
-            Err(error) if may_repeat(&error.message) => {
-                sleep(POLL).await;
-                continue;
-            }
             answer => answer?,
         };
-        if let Some(Unconnected { ledger, error }) = failures.iter().find(|it| !may_repeat(&it.error)) {
+        if let Some(Unconnected { ledger, error }) = failures.iter().find(|it| !is_backpressure(&it.error)) {
             return Err(Error::refused(Code::Threw, format!("cannot connect `{ledger}`: {error}")));
         }
         left.retain(|(name, _)| failures.iter().any(|it| it.ledger == *name));
