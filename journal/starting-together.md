@@ -74,4 +74,9 @@ These were weighed on paper.
 
 - **A muster now waits for its handshakes.** With a third of the cores, 600 members take three times as long. Before, they gave up.
 - **A lone start among 600** has to get through them. By reckoning, that adds up to 2 s if all are silent or refuse, and 3 s if all are 150 ms away.
-- **Members that take the connection and say nothing,** as paused ones do, hold places for up to 3 s each. A few cost nothing, but if all 600 did so, a start would take two minutes. The lab's proxy makes a cut look like that.
+- **Members that take the connection and say nothing,** as paused ones do, hold places for up to 3 s each. A few cost nothing, and hundreds [about 10 s](bugs/paused-members-held-up-a-start.md). The lab's proxy makes a cut look like that.
+
+## A second look
+
+**The questions.** Where do the 15 s of `all-restart.toml` go, if its floor is 7.5? Does `bench storm --copies 3` end, and what stalls `returning-members.toml`?
+Each needs 32 cores that do nothing else, and the second 29 GB of disk, so they ran on one borrowed machine.

@@ -5,6 +5,9 @@
 //! has taken is no load, and makes way sooner, until such a one proves to be only slow. No member is dialled twice until all
 //! have been once.
 //!
+//! A dial that stays unanswered for seconds, while no other is answered slowly, has met a paused member and not a queue. It earns
+//! several more places, so the time that such members cost grows only with the logarithm of their number.
+//!
 //! Each kernel goes round the IDs from its own. So all are dialled evenly, and the far half have asked before their turn comes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,6 +26,8 @@ const SLOW_US: u64 = 200_000;
 const TYPICALS: u64 = 3;
 const LEAST_KEPT_US: u64 = 50_000;
 const MOST_KEPT_US: u64 = 3_000_000;
+const SILENT_US: u64 = 2_000_000;
+const PLACES_FOR_SILENCE: u64 = 4;
 const FIRST_TYPICAL_US: u64 = 100_000;
 /// The time between two dials of one member. After a failure it is this short at first, and doubles.
 const AGAIN_US: u64 = 200_000;
@@ -44,6 +49,9 @@ pub(super) struct Asking {
     /// When each first dial began, until it ends.
     open: BTreeMap<KernelId, u64>,
     earned_places: u64,
+    /// The first dials since the last slow answer that have yet to last [`SILENT_US`], and the places that the others earned.
+    young: VecDeque<(KernelId, u64)>,
+    places_for_silence: u64,
     /// `None` once one of those has been answered.
     untaken: Option<BTreeSet<KernelId>>,
     least_us: Option<u64>,
@@ -68,6 +76,8 @@ impl Asking {
             places: VecDeque::new(),
             open: BTreeMap::new(),
             earned_places: LEAST_PLACES,
+            young: VecDeque::new(),
+            places_for_silence: 0,
             untaken: Some(BTreeSet::new()),
             least_us: None,
             typical_us: FIRST_TYPICAL_US,
@@ -100,6 +110,9 @@ impl Asking {
             self.kept_us = MOST_KEPT_US.min(self.kept_us + self.kept_us / 8);
             self.earned_places += 1;
         }
+        while self.young.pop_front_if(|(_, at_us)| *at_us + SILENT_US <= now_us).is_some() {
+            self.places_for_silence += PLACES_FOR_SILENCE;
+        }
         while self.wake_at()? <= now_us {
             let first = self.undialled.pop_front();
             let ((_, member), wait_us) =
@@ -107,6 +120,7 @@ impl Asking {
             self.dialled.insert((now_us + AGAIN_US, member), wait_us);
             if !is_connected(member) && self.places.iter().all(|(other, _)| *other != member) {
                 self.open.extend(first.map(|member| (member, now_us)));
+                self.young.extend(first.map(|member| (member, now_us)));
                 self.places.push_back((member, now_us));
                 self.repeats += u32::from(first.is_none());
                 if self.repeats > FREE_REPEATS {
@@ -124,7 +138,8 @@ impl Asking {
             None => self.dialled.first_key_value()?.0.0.max(self.repeat_at_us),
         };
         let oldest = self.places.front().filter(|_| self.places.len() as u64 >= self.most_places());
-        Some(due_us.max(oldest.map_or(0, |(_, at_us)| at_us + self.kept_us)))
+        let silent_at_us = self.young.front().map_or(u64::MAX, |(_, at_us)| at_us + SILENT_US);
+        Some(due_us.max(oldest.map_or(0, |(_, at_us)| silent_at_us.min(at_us + self.kept_us))))
     }
 
     fn most_places(&self) -> u64 {
@@ -132,6 +147,7 @@ impl Asking {
         let places = PLACES * (least_us / NEAR_US).clamp(1, MOST_TIMES);
         let queued_us = self.typical_us.saturating_sub(least_us);
         (places * SLOW_US / SLOW_US.max(queued_us)).clamp(LEAST_PLACES, self.earned_places)
+            + self.places_for_silence
     }
 
     /// No machine has taken a dial of ours, as a near one would have by now.
@@ -147,6 +163,10 @@ impl Asking {
     pub fn note_answer(&mut self, now_us: u64, member: KernelId) {
         if let Some(began_us) = self.end_dial(member) {
             let took_us = now_us - began_us;
+            if took_us > self.least_us.unwrap_or(0) + SLOW_US {
+                self.young.clear();
+                self.places_for_silence = 0;
+            }
             self.untaken.take_if(|untaken| untaken.contains(&member));
             self.least_us = Some(self.least_us.map_or(took_us, |least_us| least_us.min(took_us)));
             // It tends to the median, so that one slow machine does not slow the dials of the rest.
@@ -175,6 +195,7 @@ impl Asking {
     /// Gives up its place, and returns when it began if it was a first dial.
     fn end_dial(&mut self, member: KernelId) -> Option<u64> {
         self.places.retain(|(other, _)| *other != member);
+        self.young.retain(|(other, _)| *other != member);
         self.open.remove(&member)
     }
 

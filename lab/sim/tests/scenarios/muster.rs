@@ -106,25 +106,69 @@ fn a_start_waits_a_second_for_silent_members_and_not_at_all_if_none_is() {
     }
 }
 
+/// One of the members has lost power, and its disk has gone back to before it met one other. Returns those two, and all.
+fn with_an_old_disk<const N: usize>(random: &mut fastrand::Rng) -> (World, [Vat; 2], [Vat; N]) {
+    let (mut world, vats) = World::of::<N>(random.get_seed());
+    vats.iter().for_each(|vat| world.order_retirement(vat.kernel, world.rogue()));
+    let [home, witness] = random.choose_multiple(vats, 2)[..] else { unreachable!() };
+    let old = image_before_a_call(&mut world, home, witness);
+    world.run_for_ms(1000);
+    world.lose_power(home.kernel);
+    world.restore(home.kernel, &old, Restore::Unnoticed);
+    (world, [home, witness], vats)
+}
+
+fn dials_when_all_start_together<const N: usize>(seed: u64) -> usize {
+    let (mut world, [home, _], vats) = with_an_old_disk::<N>(&mut fastrand::Rng::with_seed(seed));
+    vats.iter().for_each(|vat| world.lose_power(vat.kernel));
+
+    let before = world.counters().get("dials");
+    vats.iter().for_each(|vat| world.start(vat.kernel));
+    assert!(is_refused(&mut world, home) && world.is_fenced(home.kernel), "seed {seed}");
+    world.run_for_ms(150);
+    (world.counters().get("dials") - before) as usize
+}
+
 #[test]
 fn members_that_start_together_greet_once_and_an_old_disk_among_them_is_fenced() {
     const MEMBERS: usize = 100;
     for seed in 0..3 {
-        let (mut world, vats) = World::of::<MEMBERS>(seed);
+        let (dials, pairs) = (dials_when_all_start_together::<MEMBERS>(seed), MEMBERS * (MEMBERS - 1) / 2);
+        assert!(dials < pairs * 3 / 2, "seed {seed}: {dials} dials for {pairs} pairs");
+    }
+}
+
+/// W58. The workload `all-restart` has time for a handshake between about half of its pairs.
+#[test]
+#[should_panic(expected = "nearly every pair")]
+fn known_issue_members_that_start_together_make_a_handshake_for_every_pair() {
+    const MEMBERS: usize = 60;
+    let (dials, pairs) = (dials_when_all_start_together::<MEMBERS>(0), MEMBERS * (MEMBERS - 1) / 2);
+    assert!(dials < pairs / 2, "nearly every pair greeted: {dials} dials for {pairs}");
+}
+
+#[test]
+fn an_old_disk_is_fenced_by_one_stranger_among_hundreds_whatever_the_rest_do() {
+    for seed in 0..4 {
         let mut random = fastrand::Rng::with_seed(seed);
-        vats.iter().for_each(|vat| world.order_retirement(vat.kernel, world.rogue()));
-        let [home, witness] = random.choose_multiple(vats, 2)[..] else { unreachable!() };
-        let old = image_before_a_call(&mut world, home, witness);
-        world.run_for_ms(1000);
-        vats.iter().for_each(|vat| world.lose_power(vat.kernel));
-        world.restore(home.kernel, &old, Restore::Unnoticed);
+        let (mut world, [home, witness], vats) = with_an_old_disk::<300>(&mut random);
+        let usual_fate = seed;
+        for vat in vats.into_iter().filter(|vat| ![home, witness].contains(vat)) {
+            match if random.u8(..10) == 0 { random.u64(..5) } else { usual_fate } {
+                0 => world.lose_power_and_recover(vat.kernel),
+                1 => world.kill(vat.kernel),
+                2 => world.cut(home.kernel, vat.kernel),
+                // It takes the connection, and says nothing.
+                3 => {
+                    world.set_disk_hung(world.machine_of(vat.kernel), true);
+                    world.order_vat(vat.kernel);
+                }
+                _ => {}
+            }
+        }
 
-        let before = world.counters().get("dials");
-        vats.iter().for_each(|vat| world.start(vat.kernel));
+        world.start(home.kernel);
+
         assert!(is_refused(&mut world, home) && world.is_fenced(home.kernel), "seed {seed}");
-        world.run_for_ms(150);
-
-        let (dials, pairs) = (world.counters().get("dials") - before, MEMBERS * (MEMBERS - 1) / 2);
-        assert!(dials < pairs as u64 * 3 / 2, "seed {seed}: {dials} dials for {pairs} pairs");
     }
 }

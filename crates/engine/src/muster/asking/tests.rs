@@ -4,6 +4,7 @@ use super::*;
 
 const MEMBERS: u64 = 300;
 const STEP_US: u64 = 1000;
+const HANDSHAKE_TIMEOUT_US: u64 = 4_000_000;
 
 fn id(number: u64) -> KernelId {
     KernelId(number.to_be_bytes())
@@ -31,7 +32,11 @@ fn run(fates: &[Fate], greetings_per_step: usize) -> Tally {
     let others = |us| (0..MEMBERS).filter(|it| *it != us).map(id).collect();
     let mut all = Vec::from_iter((0..MEMBERS).map(|us| Asking::new(id(us), others(us))));
     let (mut open, mut tally) = (VecDeque::<(u64, u64)>::new(), Tally::default());
+    let mut hanging = VecDeque::<(u64, u64, KernelId)>::new();
     for now_us in (0..).map(|step| step * STEP_US) {
+        while let Some((_, from, member)) = hanging.pop_front_if(|it| it.0 + HANDSHAKE_TIMEOUT_US <= now_us) {
+            all[from as usize].note_failure(now_us, member);
+        }
         let is_up = |member: u64| matches!(fates[member as usize], Fate::Starts { at_us } if at_us <= now_us);
         for (from, asking) in (0..).zip(&mut all).filter(|(from, _)| is_up(*from)) {
             while !asking.has_dialled_all()
@@ -44,7 +49,7 @@ fn run(fates: &[Fate], greetings_per_step: usize) -> Tally {
                     _ if is_up(to) => open.push_back((from, to)),
                     Fate::Starts { .. } | Fate::Refuses => asking.note_failure(now_us, member),
                     Fate::IsCutOff => asking.note_untaken(member),
-                    Fate::IsPaused => {}
+                    Fate::IsPaused => hanging.push_back((now_us, from, member)),
                 }
             }
         }
@@ -101,6 +106,27 @@ fn a_member_that_starts_alone_is_soon_through_those_that_are_away() {
         let tally = run(&fates, 1);
 
         assert!(tally.dials == MEMBERS - 1 && tally.end_us <= most_ms * 1000, "{} µs", tally.end_us);
+    }
+}
+
+#[test]
+fn any_number_of_paused_members_cost_only_seconds_however_they_lie_among_the_rest() {
+    for seed in 0..40 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut fates = vec![Fate::IsPaused; MEMBERS as usize];
+        for _ in 0..seed {
+            let fate = random.choice([Fate::Refuses, Fate::IsCutOff, Fate::Starts { at_us: 0 }]).unwrap();
+            fates
+                .iter_mut()
+                .skip(random.usize(..MEMBERS as usize))
+                .take(random.usize(1..8))
+                .for_each(|it| *it = fate);
+        }
+        fates[0] = Fate::Starts { at_us: 0 };
+
+        let tally = run(&fates, 30);
+
+        assert!(tally.end_us < 10_000_000, "seed {seed}: it took {} µs", tally.end_us);
     }
 }
 
