@@ -3,7 +3,7 @@
 //! Members that share processors and start together would otherwise have a handshake open for every pair, none of which ends
 //! in time. So each dial takes one of a few *places*, and keeps it for as long as greetings are taking. One that no machine
 //! has taken is no load, and makes way sooner, until such a one proves to be only slow. No member is dialled twice until all
-//! have been once.
+//! have been once. If too many are unheard for repeats to reach them all in time, one whose first turn came to nothing has a second.
 //!
 //! A dial that stays unanswered for seconds, while no other is answered slowly, has met a paused member and not a queue. It earns
 //! several more places, so the time that such members cost grows only with the logarithm of their number.
@@ -43,6 +43,7 @@ const MOST_PAUSES: u32 = 20;
 
 pub(super) struct Asking {
     undialled: VecDeque<KernelId>,
+    have_had_second_turn: BTreeSet<KernelId>,
     /// By when each is to be dialled again, with the wait that would follow a failure.
     dialled: BTreeMap<(u64, KernelId), u64>,
     places: VecDeque<(KernelId, u64)>,
@@ -57,7 +58,8 @@ pub(super) struct Asking {
     least_us: Option<u64>,
     typical_us: u64,
     kept_us: u64,
-    /// How many were undialled at the last failure.
+    turns: usize,
+    /// How many of those there had been at the last failure.
     failed_at: Option<usize>,
     repeats: u32,
     repeat_at_us: u64,
@@ -72,6 +74,7 @@ impl Asking {
         Self {
             pause_us: members.len() as u64 * PAUSE_US,
             undialled: members.into(),
+            have_had_second_turn: BTreeSet::new(),
             dialled: BTreeMap::new(),
             places: VecDeque::new(),
             open: BTreeMap::new(),
@@ -82,6 +85,7 @@ impl Asking {
             least_us: None,
             typical_us: FIRST_TYPICAL_US,
             kept_us: TYPICALS * FIRST_TYPICAL_US,
+            turns: 0,
             failed_at: None,
             repeats: 0,
             repeat_at_us: 0,
@@ -115,6 +119,7 @@ impl Asking {
         }
         while self.wake_at()? <= now_us {
             let first = self.undialled.pop_front();
+            self.turns += usize::from(first.is_some());
             let ((_, member), wait_us) =
                 first.map(|it| ((0, it), SOON_US)).or_else(|| self.dialled.pop_first())?;
             self.dialled.insert((now_us + AGAIN_US, member), wait_us);
@@ -128,8 +133,18 @@ impl Asking {
                 }
                 return Some(member);
             }
+            first.into_iter().for_each(|member| self.give_second_turn(member));
         }
         None
+    }
+
+    /// One lost packet or closed connection must not make a member silent.
+    fn give_second_turn(&mut self, member: KernelId) {
+        let is_crowded = self.undialled.len() + self.dialled.len() > FREE_REPEATS as usize;
+        if is_crowded && self.have_had_second_turn.insert(member) {
+            self.undialled
+                .extend(self.dialled.extract_if(.., |(_, other), _| *other == member).map(|it| it.0.1));
+        }
     }
 
     pub fn wake_at(&self) -> Option<u64> {
@@ -157,6 +172,7 @@ impl Asking {
             self.places.retain(|(other, _)| *other != member);
             self.earned_places += 1;
         }
+        self.give_second_turn(member);
     }
 
     /// A dial of ours has been answered with a hello.
@@ -180,10 +196,12 @@ impl Asking {
         let planned = self.dialled.extract_if(.., |(_, other), _| *other == member).next();
         self.dialled
             .extend(planned.map(|(_, wait_us)| ((now_us + wait_us, member), AGAIN_US.min(2 * wait_us))));
-        let left = self.undialled.len();
+        if self.open.get(&member).is_some_and(|began_us| now_us < began_us + SILENT_US) {
+            self.give_second_turn(member);
+        }
         self.earned_places += u64::from(self.pauses == MOST_PAUSES);
         if self.end_dial(member).is_some()
-            && self.failed_at.replace(left).is_some_and(|before| before < left + CLOSE_DIALS)
+            && self.failed_at.replace(self.turns).is_some_and(|before| self.turns < before + CLOSE_DIALS)
             && self.pauses < MOST_PAUSES
             && self.paused_until_us <= now_us
         {

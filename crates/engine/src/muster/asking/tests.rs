@@ -1,5 +1,7 @@
 //! Hundreds of members that start within a second, and whose greetings all wait for the same processors.
 
+use std::cell::RefCell;
+
 use super::*;
 
 const MEMBERS: u64 = 300;
@@ -32,6 +34,7 @@ fn run(fates: &[Fate], greetings_per_step: usize) -> Tally {
     let others = |us| (0..MEMBERS).filter(|it| *it != us).map(id).collect();
     let mut all = Vec::from_iter((0..MEMBERS).map(|us| Asking::new(id(us), others(us))));
     let (mut open, mut tally) = (VecDeque::<(u64, u64)>::new(), Tally::default());
+    let mut heard = BTreeSet::new();
     let mut hanging = VecDeque::<(u64, u64, KernelId)>::new();
     for now_us in (0..).map(|step| step * STEP_US) {
         while let Some((_, from, member)) = hanging.pop_front_if(|it| it.0 + HANDSHAKE_TIMEOUT_US <= now_us) {
@@ -43,7 +46,8 @@ fn run(fates: &[Fate], greetings_per_step: usize) -> Tally {
                 && let Some(member) = asking.next_due(now_us, |_| false)
             {
                 let to = u64::from_be_bytes(member.0);
-                assert!(tally.covered.insert((from, to)), "{from} dialled {to} needlessly");
+                assert!(!heard.contains(&(from, to)), "{from} dialled {to} needlessly");
+                tally.covered.insert((from, to));
                 tally.dials += 1;
                 match fates[to as usize] {
                     _ if is_up(to) => open.push_back((from, to)),
@@ -59,6 +63,7 @@ fn run(fates: &[Fate], greetings_per_step: usize) -> Tally {
             all[from as usize].strike_off(id(to));
             all[to as usize].strike_off(id(from));
             tally.covered.insert((to, from));
+            heard.extend([(from, to), (to, from)]);
         }
         let is_done =
             |(fate, it): (&Fate, &Asking)| !matches!(fate, Fate::Starts { .. }) || it.has_dialled_all();
@@ -105,7 +110,7 @@ fn a_member_that_starts_alone_is_soon_through_those_that_are_away() {
 
         let tally = run(&fates, 1);
 
-        assert!(tally.dials == MEMBERS - 1 && tally.end_us <= most_ms * 1000, "{} µs", tally.end_us);
+        assert!(tally.dials == 2 * (MEMBERS - 1) && tally.end_us <= most_ms * 1000, "{} µs", tally.end_us);
     }
 }
 
@@ -140,5 +145,27 @@ fn hundreds_of_members_that_refuse_are_dialled_again_only_a_few_at_a_time() {
             dials += 1;
         }
     }
-    assert!((MEMBERS + 50..MEMBERS + 150).contains(&dials), "{dials} dials");
+    assert!((2 * MEMBERS + 50..2 * MEMBERS + 150).contains(&dials), "{dials} dials");
+}
+
+#[test]
+fn a_member_whose_first_turn_comes_to_nothing_is_dialled_again_however_many_are_away() {
+    for seed in 0..20 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut asking = Asking::new(id(0), (1..MEMBERS).map(id).collect());
+        // Each of these has a connection at its first turn, which closes with no hello.
+        let hang_up = RefCell::new(BTreeSet::from_iter((0..20).map(|_| id(random.u64(1..MEMBERS)))));
+        let mut turns = BTreeMap::from_iter(hang_up.borrow().iter().map(|member| (*member, 1)));
+        let (mut now_us, mut end_us) = (0, 1);
+        while now_us < end_us {
+            while let Some(member) = asking.next_due(now_us, |it| hang_up.borrow_mut().remove(&it)) {
+                *turns.entry(member).or_default() += 1;
+                if random.bool() { asking.note_failure(now_us, member) } else { asking.note_untaken(member) }
+            }
+            end_us = if asking.has_dialled_all() { end_us } else { now_us + 1_000_000 };
+            now_us += STEP_US;
+        }
+        let dialled_again = turns.values().filter(|turns| **turns >= 2).count();
+        assert_eq!(dialled_again as u64, MEMBERS - 1, "seed {seed}");
+    }
 }
