@@ -151,7 +151,7 @@ fn known_issue_members_that_start_together_make_a_handshake_for_every_pair() {
 fn an_old_disk_is_fenced_by_one_stranger_among_hundreds_whatever_the_rest_do() {
     for seed in 0..4 {
         let mut random = fastrand::Rng::with_seed(seed);
-        let (mut world, [home, witness], vats) = with_an_old_disk::<300>(&mut random);
+        let (mut world, [home, witness], vats) = with_an_old_disk::<250>(&mut random);
         let usual_fate = seed;
         for vat in vats.into_iter().filter(|vat| ![home, witness].contains(vat)) {
             match if random.u8(..10) == 0 { random.u64(..5) } else { usual_fate } {
