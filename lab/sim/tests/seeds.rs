@@ -188,7 +188,7 @@ fn seeds_with_the_slowest_disk_settle_in_time() {
 }
 
 /// The expected failures among those seeds. Each ends in the known issue below.
-const SHEDDING: [u64; 2] = [1459, 11_000_491];
+const SHEDDING: [u64; 1] = [1459];
 
 /// A change to the kernel moves this fault from seed to seed, so it tries several that have the slowest of every setting.
 #[test]
