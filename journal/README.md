@@ -40,7 +40,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [bulk-settlement](bulk-settlement.md): Recoveries, files and backlogs are paced to leave room for other payments.
 - [recovery](recovery.md): Escrows and ledgers recover by themselves, from each other and a directory.
 - [recovered-lines](recovered-lines.md): A restored ledger gives exact facts, or says that it does not know.
-- [refunds-leave-no-line](refunds-leave-no-line.md): Why a restore can still change what is said of a refund, and the cures that were weighed.
+- [refunds-leave-no-line](refunds-leave-no-line.md): Why a restore changed what was said of a refund, and the cures that were weighed.
 - [pruning-the-log](pruning-the-log.md): Spent acts are struck from a party's log, and unused modules deleted.
 - [pinned-urls-are-given-again](pinned-urls-are-given-again.md): A pinned URL comes back after a restore, from a record outside the store.
 - [which-lists-a-restore-needs](which-lists-a-restore-needs.md): Only a list that could have a URL's revocation counts against it.

@@ -20,6 +20,8 @@ pub enum Kind {
     Cancelled,
     /// Another try of the ID was refunded.
     RefundedBefore,
+    /// A restore has lost it.
+    Unknown,
     Other,
 }
 
@@ -49,8 +51,8 @@ pub enum Why<R> {
     RepeatUnasked,
     /// The escrow or a ledger was restored.
     Restored,
-    /// It was refunded in a history that the escrow has lost.
-    RefundedBefore,
+    /// It was refunded in a history that the escrow has lost. Its kind is [`Kind::Unknown`].
+    Forgotten,
     /// The ledger was restored, and is not yet open. Its kind is [`Kind::Unavailable`].
     Closed,
     AlreadyHeld,

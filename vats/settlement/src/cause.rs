@@ -37,6 +37,8 @@ pub enum Cause {
     OverAccountLimit,
     /// A ledger's hook has not accepted it.
     Screened,
+    /// A restore has lost the reason.
+    Unknown,
 }
 
 /// The data of an error after which nothing is held, and the escrow does not know the ID.
@@ -49,6 +51,11 @@ pub struct Refusal {
 }
 
 impl Cause {
+    /// Each but `Unknown`, by its stored number.
+    pub(crate) fn known() -> impl Iterator<Item = Self> {
+        (0..Self::Unknown as u8).map(|number| crate::packing::unpack(&[number]))
+    }
+
     /// Whether a settlement that was refused for this should be sent again later.
     pub(crate) fn is_passing(self) -> bool {
         !matches!(self, Self::NoAccount | Self::NotAllowed | Self::IdUsed | Self::TooOld)

@@ -10,7 +10,7 @@ use vatkeep_sdk::prelude::*;
 
 use crate::{
     id::Id,
-    wire::{End, Share},
+    wire::{End, Grounds, Share},
 };
 
 /// What a page has at most, unless it is one try. Payments wait behind it, so it takes either side about a millisecond.
@@ -127,29 +127,48 @@ impl From<Time> for Dated {
     }
 }
 
-/// After the dates come the numbers of those that are guesses, where version 0.7 neither wrote nor read anything.
-pub fn pack_page<T: Serialize>(entries: &[T], dates: &Dates) -> Bytes {
+/// Why a page's tries did not commit, as far as that is known.
+pub type Reasons = std::collections::BTreeMap<u64, Grounds>;
+
+pub struct Paged<T> {
+    pub entries: Vec<T>,
+    pub dates: Dates,
+    pub reasons: Reasons,
+}
+
+/// After the dates come the numbers of those that are guesses, where version 0.7 neither wrote nor read anything. Last come the
+/// reasons, where 3ff6ef27 did not.
+pub fn pack_page<T: Serialize>(entries: &[T], dates: &Dates, reasons: &Reasons) -> Bytes {
     let guesses = dates.iter().filter(|(_, it)| !it.is_exact).map(|(number, _)| *number);
-    crate::packing::pack(&(entries, dates, Vec::from_iter(guesses)))
+    crate::packing::pack(&(entries, dates, Vec::from_iter(guesses), reasons))
 }
 
 /// An escrow of version 0.7 does not say which of its dates it has guessed.
-pub fn read_book(page: &[u8]) -> Result<(Vec<Booked>, Dates)> {
+pub fn read_book(page: &[u8]) -> Result<Paged<Booked>> {
     read_page(page, false)
 }
 
-pub fn read_report(page: &[u8]) -> Result<(Vec<Reported>, Dates)> {
+pub fn read_report(page: &[u8]) -> Result<Paged<Reported>> {
     read_page(page, true)
 }
 
-fn read_page<T: DeserializeOwned>(page: &[u8], is_exact_if_unsaid: bool) -> Result<(Vec<T>, Dates)> {
-    let (entries, rest) = take(page)?;
-    let (mut dates, rest) = if rest.is_empty() { (Dates::new(), rest) } else { take(rest)? };
-    let guesses: Option<BTreeSet<u64>> = if rest.is_empty() { None } else { Some(take(rest)?.0) };
+fn read_page<T: DeserializeOwned>(page: &[u8], is_exact_if_unsaid: bool) -> Result<Paged<T>> {
+    let (entries, mut rest) = take(page)?;
+    let mut dates: Dates = take_any(&mut rest)?.unwrap_or_default();
+    let guesses: Option<BTreeSet<u64>> = take_any(&mut rest)?;
     for (number, dated) in &mut dates {
         dated.is_exact = guesses.as_ref().map_or(is_exact_if_unsaid, |it| !it.contains(number));
     }
-    Ok((entries, dates))
+    Ok(Paged { entries, dates, reasons: take_any(&mut rest)?.unwrap_or_default() })
+}
+
+fn take_any<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<Option<T>> {
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    let value;
+    (value, *rest) = take(rest)?;
+    Ok(Some(value))
 }
 
 fn take<T: DeserializeOwned>(page: &[u8]) -> Result<(T, &[u8])> {

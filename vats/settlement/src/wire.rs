@@ -116,7 +116,7 @@ pub enum ItemOf<'a, S> {
         #[serde(with = "serde_bytes")]
         memo: &'a [u8],
     },
-    /// It may be repeated. A refund has the `share` if the payer's ledger may not.
+    /// It may be repeated. A refund has the `share` if the payer's ledger may not, and its `note` ends with a [`Seal`].
     End {
         number: u64,
         end: End,
@@ -175,6 +175,43 @@ impl Times {
     }
 }
 
+/// A refund's code, as only its escrow can read or write it.
+pub type Seal = [u8; 4];
+/// It leaves the ledger with the code that it has.
+pub(crate) const NO_SEAL: Seal = [0; _];
+
+/// What a ledger keeps of why a try did not commit. The variants' order is stored.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Grounds {
+    /// It declined the try, or had refunded the ID before.
+    Own(crate::Cause),
+    Escrows(Seal),
+    /// It did nothing, since this try had paid the ID.
+    Paid(Owner),
+}
+
+/// All but the objections are left out if there are none.
+#[derive(Default)]
+pub(crate) struct Answer {
+    pub objections: Objections,
+    pub times: Option<Times>,
+    /// For each refund whose seal the ledger has not taken, by its place. They follow the times, where 3ff6ef27 reads nothing.
+    pub grounds: Vec<(u32, Grounds)>,
+}
+
+impl Answer {
+    pub fn pack(self) -> Option<Bytes> {
+        let Self { objections, times, grounds } = self;
+        match times {
+            None if grounds.is_empty() => (!objections.is_empty()).then(|| pack(&objections)),
+            Some(times) if grounds.is_empty() => Some(pack(&(objections, times))),
+            _ => {
+                Some(pack(&(objections, times.unwrap_or(Times { now: now(), earlier: Vec::new() }), grounds)))
+            }
+        }
+    }
+}
+
 /// Objections come as a rejection where they fit in one, since that wakes an escrow which is waiting for several ledgers.
 pub(crate) fn answer(objections: Option<Bytes>) -> Eventual<Option<Bytes>> {
     const MOST_IN_AN_ERROR: usize = 4000;
@@ -191,13 +228,10 @@ pub(crate) fn has_objections(answer: &[u8]) -> bool {
 }
 
 /// An error is the failure of the whole batch.
-pub(crate) fn read_answer(
-    answer: Result<Option<Bytes>>,
-    items: usize,
-) -> Result<(Objections, Option<Times>)> {
+pub(crate) fn read_answer(answer: Result<Option<Bytes>>, items: usize) -> Result<Answer> {
     const MOST_BYTES_EACH: usize = 1024;
     let packed = match answer {
-        Ok(None) => return Ok((Objections::new(), None)),
+        Ok(None) => return Ok(Answer::default()),
         Ok(Some(packed)) => packed,
         Err(error) => error.data::<Bytes>().ok_or(error)?,
     };
@@ -205,5 +239,7 @@ pub(crate) fn read_answer(
     ensure!(count <= items && packed.len() <= items * MOST_BYTES_EACH, "the ledger's answer is too long");
     let (objections, rest) = postcard::take_from_bytes(&packed)
         .map_err(|error| format!("the ledger's answer cannot be read: {error}"))?;
-    Ok((objections, postcard::from_bytes(rest).ok()))
+    let (times, rest) = postcard::take_from_bytes(rest).ok().unzip();
+    let grounds = rest.and_then(|rest| postcard::from_bytes(rest).ok()).unwrap_or_default();
+    Ok(Answer { objections, times, grounds })
 }

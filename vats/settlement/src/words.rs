@@ -17,6 +17,7 @@ impl vatkeep_settlement_core::Reason for Reason {
             Cause::IdUsed => Kind::IdUsed,
             Cause::ByOperator => Kind::Cancelled,
             Cause::RefundedBefore => Kind::RefundedBefore,
+            Cause::Unknown => Kind::Unknown,
             _ => Kind::Other,
         }
     }
@@ -56,9 +57,7 @@ impl Reason {
             Why::RepeatUnanswered => of_repeat(Cause::UnderWay, "and has not said how it ended"),
             Why::RepeatUnasked => of_repeat(Cause::UnderWay, "and another cannot be asked about it"),
             Why::Restored => Self::new(Cause::LedgerUnavailable, "the escrow or a ledger was restored"),
-            Why::RefundedBefore => {
-                Self::new(Cause::RefundedBefore, "it was refunded, and the escrow has lost the reason")
-            }
+            Why::Forgotten => Self::new(Cause::Unknown, "it was refunded, and a restore has lost the reason"),
             Why::Closed => Self::new(Cause::LedgerUnavailable, IS_CLOSED),
             Why::AlreadyHeld => Self::new(Cause::UnderWay, ALREADY_HELD),
             Why::KeyTaken => Self::new(Cause::UnderWay, "another try has taken its ID"),

@@ -93,11 +93,14 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             (Asked | Revived, Declined(reason)) => {
                 // A revoked mandate stores nothing.
                 let lacks_refund = reason.kind() == Kind::NotAllowed && duties.keeps_refund;
-                if reason.kind() == Kind::RefundedBefore && self.terms.pays(part) {
-                    self.note_refunded_before(reason.clone());
+                let (is_repeat, pays) = (reason.kind() == Kind::RefundedBefore, self.terms.pays(part));
+                // A restored escrow takes the reason from a payer's ledger, so that must have the try's, and not its own.
+                let lacks_reason = pays && !is_repeat && self.is_unbarred_refund();
+                if is_repeat && pays {
+                    self.explain(reason.clone());
                 }
                 self.refund(reason);
-                if lacks_refund { Absent } else { Done }
+                if lacks_refund || lacks_reason { Absent } else { Done }
             }
             // It is closed, and is asked again.
             (Unmarked, Lost) => Unmarked,
@@ -125,10 +128,12 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         self.parts[part].reach(next);
     }
 
-    /// The ID's refund is an earlier try's, perhaps on other terms. So whatever else has ended this one is not its reason.
-    fn note_refunded_before(&mut self, reason: T::Reason) {
+    /// If the ID's refund is an earlier try's, perhaps on other terms, then whatever else has ended this one is not its
+    /// reason. Otherwise the first reason stands, unless it is lost.
+    pub(super) fn explain(&mut self, reason: T::Reason) {
         if let State::Aborting(abort @ Abort { is_refund: true, outcome: Outcome::Pending, .. }) =
             &mut self.head.state
+            && (reason.kind() == Kind::RefundedBefore || abort.reason.kind() == Kind::Unknown)
         {
             abort.reason = reason;
         }

@@ -45,7 +45,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
     }
 
     /// Whether a refund is said only once this part's ledger has it.
-    pub(super) fn keeps_refund(&self, part: usize) -> bool {
+    pub fn keeps_refund(&self, part: usize) -> bool {
         self.parts[part].duties.keeps_refund || self.terms.pays(part)
     }
 

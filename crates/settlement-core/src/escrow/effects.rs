@@ -51,6 +51,13 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         (0..self.parts.len()).any(|part| self.owes(part).is_some())
     }
 
+    /// Whether no payer's ledger but this part's can still change the reason of its refund.
+    pub fn is_reason_final(&self, but_for: Option<usize>) -> bool {
+        let has_answered = |part: usize| matches!(self.parts[part].stage, Stage::Held | Stage::Done);
+        self.outcome() == Outcome::Refunded
+            || (0..self.parts.len()).all(|it| Some(it) == but_for || has_answered(it) || !self.terms.pays(it))
+    }
+
     /// Every ledger has applied its end, and nothing more will happen to it.
     pub fn is_finished(&self) -> bool {
         self.all(Stage::Done) && self.unwitnessed().is_none()

@@ -34,6 +34,8 @@ pub enum Event<'a, T: Terms> {
     Drop(T::Reason),
     /// By its operator.
     Cancel,
+    /// A ledger has this as the reason of its refund.
+    Explained(T::Reason),
 
     /// Its [proven outcome](Attempt::proven_outcome) has been listed.
     Listed,
@@ -66,6 +68,8 @@ pub enum Event<'a, T: Terms> {
     Repeated(crate::End, T::Owner),
     /// All who may have a record of it have reported.
     Judged(Findings<'a>),
+    /// It has been judged, and this part's ledger had told it that the owner paid its ID.
+    FoundPaid(usize, T::Owner),
     /// It has been judged, and its ID leads to another try.
     Disowned,
     /// A restored ledger's book was written while its vote was [unread](super::Booking::Unread).
@@ -120,6 +124,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             Event::Refund(reason) => self.refund(reason),
             Event::Drop(reason) => self.drop_for(reason),
             Event::Cancel => self.cancel(),
+            Event::Explained(reason) => self.explain(reason),
             Event::Listed => self.list(),
             Event::Superseded => self.supersede(),
             Event::Answered { is_refusal } => self.head.is_refused = is_refusal,
@@ -139,6 +144,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
                 self.head.set_bar(Bar::Paid { owner, is_asked: true });
             }
             Event::Judged(findings) => self.judge(findings),
+            Event::FoundPaid(part, owner) => self.find_paid(part, owner),
             Event::Disowned => self.bar_refund(),
             Event::VoteVoided => self.end_as(crate::End::Dropped),
             Event::Gone { part, had_confirmed } => self.abandon(part, had_confirmed),

@@ -59,7 +59,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         match (end, &self.state) {
             (End::Committed, State::Preparing) => self.head.state = State::Committing { is_proven: false },
             (End::Committed, _) => {}
-            (End::Refunded, _) => self.refund(Why::RefundedBefore.into()),
+            (End::Refunded, _) => self.refund(Why::Forgotten.into()),
             (End::Dropped, _) => self.drop_for(Why::Restored.into()),
         }
     }
@@ -117,6 +117,21 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             let unsure =
                 self.parts.iter_mut().filter(|it| matches!(it.stage, Stage::Absent | Stage::Revived));
             unsure.for_each(|part| part.stage = Stage::Unknown);
+        }
+    }
+
+    /// Its client may have been told that it repeats that payment. So once every ledger has its end, all are asked again.
+    pub(super) fn find_paid(&mut self, part: usize, owner: T::Owner) {
+        let is_unexplained =
+            self.reason().is_some() && self.bar().is_none() && self.outcome() == Outcome::Pending;
+        if is_unexplained && !self.has_when && self.terms.pays(part) && T::is_sound(&owner) {
+            self.head.set_bar(Bar::Paid { owner, is_asked: false });
+            self.head.is_refused = false;
+            self.parts[part].reach(Stage::Done);
+            self.parts
+                .iter_mut()
+                .filter(|it| it.stage == Stage::Unknown)
+                .for_each(|it| it.reach(Stage::Held));
         }
     }
 

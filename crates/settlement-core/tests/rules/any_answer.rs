@@ -68,10 +68,14 @@ fn in_doubt_events(attempt: &Try, is_remote: &'static [bool]) -> Vec<Event<'stat
 
 fn usual_events(attempt: &Try) -> Vec<Event<'static, Layout>> {
     let mut events = vec![Event::Cancel, Event::Drop(OTHER), Event::Disowned, Event::VoteVoided];
+    events.push(Event::Explained(Reason(Kind::RefundedBefore)));
     for (place, part) in attempt.parts().iter().enumerate() {
         if let Some(owed) = attempt.owes(place) {
             events.extend([Event::Sent(place), Event::Unsent(place, failure(false, true, false))]);
             events.extend((owed == Owed::Recall).then_some(Event::RecalledElsewhere(place)));
+        }
+        if attempt.parts().iter().all(|it| !it.is_sent) {
+            events.push(Event::FoundPaid(place, true));
         }
         if part.is_sent {
             for is_vote in [false, true] {

@@ -297,6 +297,8 @@ pub(super) fn read(transfer: &Transfer, is_void: bool, answer: Result<Status>) -
     match answer {
         // It was not this void that used the ID.
         Ok(status) if status.code.as_deref() == Some(REFUNDED_BEFORE) => Ok(status),
+        // A bank has one code for a refund of which it knows nothing more, and this may have been a repeat's.
+        Ok(status) if status.code.as_deref() == Some("unknown") => refund(REFUNDED_BEFORE, status.reason),
         Ok(Status { outcome: Outcome::Refunded, .. }) if is_void && transfer.mode == Mode::Void => {
             refund(VOIDED, None)
         }

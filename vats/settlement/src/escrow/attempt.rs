@@ -197,14 +197,18 @@ impl From<rules::Outcome> for Outcome {
     }
 }
 
+/// Only the escrow knows when the time is up. A ledger gives its hook a minute for a deal, whatever that has left.
+pub(super) fn vetted_code(declined_for: Cause) -> Cause {
+    if declined_for == Cause::TimedOut { Cause::Screened } else { declined_for }
+}
+
 /// A ledger's objection, with a reason that the escrow can store and pass on.
 #[cold]
 pub(super) fn vetted(objection: Objection) -> rules::ObjectionTo<Fixed<Terms>> {
     use vatkeep_settlement_core::Objection::*;
     match objection {
-        // Only the escrow knows when the time is up. A ledger gives its hook a minute for a deal, whatever that has left.
-        Declined(Reason { code: Cause::TimedOut, .. }) => {
-            Declined(Reason::new(Cause::Screened, "a ledger's hook has not answered").into())
+        Declined(Reason { code: code @ Cause::TimedOut, .. }) => {
+            Declined(Reason::new(vetted_code(code), "a ledger's hook has not answered").into())
         }
         Declined(Reason { code, text }) => Declined(Reason::new(code, text).into()),
         Refused(Reason { code, text }) => Refused(Reason::new(code, text).into()),

@@ -3,10 +3,9 @@
 //! Tries are numbered as they come, and kept in that order. Only the way from an ID to its number is under a random key.
 
 use vatkeep_sdk::prelude::*;
-use vatkeep_settlement_core::Why;
 
 use super::{Escrow, Label, Outcome, Posting, Status, attempt::Try, migrate::EARLIER, tries::Near};
-use crate::{Cause, Cursor, Page, Side, cause::Reason, id::Id, resync::weight};
+use crate::{Cause, Cursor, Page, Side, id::Id, resync::weight};
 
 /// A page of settlements ends once they have this many legs, so that reading it fits in a crank.
 const PAGE_LEGS: usize = 25_000;
@@ -111,12 +110,10 @@ impl Escrow {
 
     /// Whether it only repeats one that may have been listed here, and forgotten. Any ID but a payer's own is refused for that.
     pub(super) fn repeats_forgotten(&self, attempt: &Try) -> bool {
-        // A refund that the escrow has lost is no repeat.
-        let was_refunded =
-            |it: &Reason| it.code == Cause::RefundedBefore && *it != Why::RefundedBefore.into();
         attempt.id_per_payer
             && self.retention.may_have_forgotten(attempt.id.date().or_else(|| attempt.id.date_as_request()))
-            && (attempt.owner().is_some() || attempt.reason().is_some_and(|it| was_refunded(it)))
+            && (attempt.owner().is_some()
+                || attempt.reason().is_some_and(|it| it.code == Cause::RefundedBefore))
     }
 
     /// The other try here that has its ID and its first payer, and differs in `id_per_payer`.

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Cause,
     ledger::DoorCalls,
-    wire::{self, End, Objections},
+    wire::{self, Answer, End},
 };
 
 /// How long answers that have come may wait for the rest of their flight's, or a timeout goes unchecked.
@@ -211,7 +211,7 @@ impl Escrow {
                 Some(answer) => {
                     also.extend(message.parts.iter().map(|(number, _)| number));
                     let answer = wire::read_answer(answer, message.parts.len());
-                    let places = answer.iter().flat_map(|(objections, _)| objections).map(|it| it.0 as usize);
+                    let places = answer.iter().flat_map(|it| &it.objections).map(|it| it.0 as usize);
                     declined.extend(places.filter_map(|place| Some(message.parts.get(place)?.0)));
                     answered.push(((message, promise), answer));
                 }
@@ -263,12 +263,12 @@ impl Escrow {
         this: Ref<Self>,
         round: &mut Round,
         message: &Message,
-        answer: Result<(Objections, Option<wire::Times>)>,
+        answer: Result<Answer>,
         awaited: &mut Vec<Sent>,
     ) {
-        let (answer, times) = match answer {
-            Ok((objections, times)) => (Ok(objections), times),
-            Err(error) => (Err(error), None),
+        let (answer, times, grounds) = match answer {
+            Ok(Answer { objections, times, grounds }) => (Ok(objections), times, grounds),
+            Err(error) => (Err(error), None, Vec::new()),
         };
         if answer.iter().flatten().any(|(_, it)| wire::is_for_room(it)) {
             self.begin_sweep(this, &message.ledger);
@@ -283,6 +283,9 @@ impl Escrow {
             it.attempt.time_answer(part, now);
             if let (Some(times), Some(End::Committed)) = (&times, it.attempt.end()) {
                 it.attempt.note_applied(part, times.of(place));
+            }
+            if let Ok(nth) = grounds.binary_search_by_key(&place, |it| it.0) {
+                it.hear_grounds(Some(part), &grounds[nth].1, &self.secret());
             }
             let said = said.map(|objection| objection.map(|(_, objection)| objection));
             let is_revived = it.attempt.parts()[part].stage == Stage::Revived;

@@ -12,7 +12,7 @@ use super::{
     manifest::Message,
     settle::Next,
 };
-use crate::wire::End;
+use crate::wire::{self, Answer, End};
 
 #[record(packed)]
 #[derive(Clone, Copy)]
@@ -45,15 +45,15 @@ impl Escrow {
         if is_usual {
             self.add_open(number, &mut Default::default(), &mut round);
         }
-        let Some(attempt) =
-            round.first_mut().map(|it| &mut it.attempt).filter(|it| it.parts().iter().all(|it| it.is_sent))
-        else {
+        // A ledger that agrees to a refund may have more to say.
+        let is_plain = |it: &&mut Try| it.reason().is_none() && it.parts().iter().all(|it| it.is_sent);
+        let Some(attempt) = round.first_mut().map(|it| &mut it.attempt).filter(is_plain) else {
             return self.land_alone(this, number, &self.flight_of(lone, answers));
         };
         let now = Moment::now();
         for (part, answer) in agreed.into_iter().flatten().enumerate() {
             if attempt.end() == Some(End::Committed)
-                && let Ok((_, Some(times))) = crate::wire::read_answer(Ok(answer.clone()), 1)
+                && let Ok(Answer { times: Some(times), .. }) = wire::read_answer(Ok(answer.clone()), 1)
             {
                 attempt.note_applied(part, times.of(0));
             }

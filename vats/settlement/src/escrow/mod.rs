@@ -32,6 +32,7 @@ mod open;
 mod outcomes;
 mod payees;
 mod post;
+mod reasons;
 mod recovery;
 mod recruiting;
 mod release;

@@ -261,7 +261,10 @@ impl Escrow {
                     Owed::End { end, with_share } => {
                         batch.late_refund = batch.late_refund.or(with_share.then_some(number));
                         let tag = *tag.get_or_insert_with(|| secret.tag(number, end));
-                        append(bytes, &ItemOf::End { number, end, tag, share, note: &attempt.note });
+                        let seal = attempt.seal_of_reason(number, Some(part), secret);
+                        let sealed = seal.map(|seal| [&attempt.note[..], &seal].concat());
+                        let note = sealed.as_deref().unwrap_or(&attempt.note);
+                        append(bytes, &ItemOf::End { number, end, tag, share, note });
                     }
                     Owed::Recall => {
                         let terms = recalls.get_or_insert_with(|| self.terms_by_ledger(attempt))

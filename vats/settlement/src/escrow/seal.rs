@@ -10,9 +10,10 @@ use vatkeep_sdk::prelude::*;
 
 use super::{Escrow, attempt::Terms, witnessed::Fact};
 use crate::{
+    Cause,
     id::Id,
     packing::{Fixed, pack},
-    wire::End,
+    wire::{End, Seal},
 };
 
 /// A key for seals, and then one for tags.
@@ -85,6 +86,15 @@ impl Secret {
     /// For a deal's [mark](super::witnessed).
     pub fn mark(&self, number: u64) -> [u8; 8] {
         self.sign(number, u8::MAX)
+    }
+
+    /// For a refund's [reason](super::reasons).
+    pub fn seal_code(&self, number: u64, code: Cause) -> Seal {
+        *self.sign(number, 0x20 + code as u8).first_chunk().expect("it is longer")
+    }
+
+    pub fn code_of(&self, number: u64, seal: Seal) -> Option<Cause> {
+        Cause::known().find(|code| self.seal_code(number, *code) == seal)
     }
 
     fn sign(&self, number: u64, kind: u8) -> [u8; 8] {

@@ -108,7 +108,7 @@ impl Escrow {
             {
                 return Ok(next);
             }
-            if !is_operator && self.may_have_had_outcome(&settlement.id, payer.as_ref()) {
+            if self.may_have_had_outcome(&settlement.id, payer.as_ref()) {
                 return Err(Cause::UnderWay.refusal(UNCONFIRMED));
             }
             if let Err(why) = scope {

@@ -248,7 +248,9 @@ impl Escrow {
         let witness = answered.iter().find(|it| {
             let objections = it.answer.settled().and_then(|it| wire::read_answer(it, facts.len()).ok());
             let standing = self.links.get(&it.ledger).standing;
-            objections.is_some_and(|it| it.0.is_empty()) && standing.epoch == it.epoch && !standing.is_gone
+            objections.is_some_and(|it| it.objections.is_empty())
+                && standing.epoch == it.epoch
+                && !standing.is_gone
         });
         let witness = witness.map(|it| it.ledger.as_str());
         let has_waited = !answered.is_empty() || search.begun.elapsed() >= TURN;
@@ -311,8 +313,10 @@ impl Escrow {
             (self.secret(), unpack::<Vec<(u64, Fact)>>(&search.facts), Vec::new());
         for &(number, fact) in &facts {
             let Some(attempt) = self.attempt(number) else { continue };
+            let seal = attempt.seal_of_reason(number, None, &secret);
             let (number, tag, share) = attempt.testimony(number, fact, &secret);
-            append(&mut batch, &Item::End { number, end: End::Refunded, tag, share: Some(share), note: &[] });
+            let note = seal.as_ref().map_or(&[][..], |it| it);
+            append(&mut batch, &Item::End { number, end: End::Refunded, tag, share: Some(share), note });
         }
         let answer = link.door().with_expiry(3 * PATIENCE).exchange(&ledger, Bytes::from(batch));
         self.index_sent(&ledger, &link, facts.iter().map(|(number, _)| *number));

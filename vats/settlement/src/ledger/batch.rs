@@ -196,6 +196,10 @@ impl<S: Borrow<Shares>> Batch<S> {
         self.records().find(|it| usize::from(it.0) == nth).map(|record| self.ended_by(record))
     }
 
+    pub fn refunded(&self) -> impl Iterator<Item = u64> {
+        self.records().filter(|it| it.1 == End::Refunded).map(|it| self.number(it.0.into()))
+    }
+
     /// Its tries from this number on.
     pub fn into_tries(self, from: u64) -> impl Iterator<Item = (u64, Kept)> {
         let mut records = vec![None; self.len()];

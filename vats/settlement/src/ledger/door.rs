@@ -282,9 +282,6 @@ impl Ledger {
         if !self.serves(&connection) {
             return Err(Cause::LedgerUnavailable.refusal(IS_CLOSED));
         }
-        Ok(match self.do_batch(connection, batch)? {
-            (objections, Some(times)) => Some(wire::pack(&(objections, times))),
-            (objections, None) => (!objections.is_empty()).then(|| wire::pack(&objections)),
-        })
+        self.do_batch(connection, batch).map(wire::Answer::pack)
     }
 }

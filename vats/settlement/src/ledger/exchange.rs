@@ -9,18 +9,14 @@ use super::{
     share::{PackedShare, items},
     tries::Session,
 };
-use crate::wire::{End, ItemOf, Objection, Objections, Times};
+use crate::wire::{Answer, End, ItemOf, Objection, Times};
 
 /// With fewer reserves in a message, rows apart are cheaper.
 pub(super) const FEWEST_BATCHED: usize = 3;
 const MANY_RESERVES: usize = 16;
 
 impl Ledger {
-    pub(super) fn do_batch(
-        &mut self,
-        connection: Connection,
-        batch: &[u8],
-    ) -> Result<(Objections, Option<Times>)> {
+    pub(super) fn do_batch(&mut self, connection: Connection, batch: &[u8]) -> Result<Answer> {
         let (items, mut session) = (items(batch)?, self.begin_session(connection));
         let number_reserved =
             |it: &ItemOf<_>| if let ItemOf::Reserve { number, .. } = it { Some(*number) } else { None };
@@ -33,18 +29,28 @@ impl Ledger {
             }
         }
         let holds = if items.len() > 1 { self.stage(session.connection.number, &items) } else { Vec::new() };
-        let (mut holds, mut objections, mut times) = (holds.into_iter(), Objections::new(), None);
+        let (mut holds, mut answer) = (holds.into_iter(), Answer::default());
         for (place, item) in (0..).zip(items) {
             let done = match item {
                 ItemOf::Reserve { number, share, timeout_ms, is_firm, may_wait, .. } => {
                     self.reserve_try(&mut session, number, share, timeout_ms, is_firm, may_wait)
                 }
-                ItemOf::End { number, end, tag, share, .. } => {
+                ItemOf::End { number, end, tag, share, note } => {
                     self.take_hold_to_end(&session, number, end, holds.next().flatten()).and_then(|held| {
+                        let was_held = held.is_some();
                         if end == End::Committed {
-                            self.note_time(&session, &mut times, held.is_none().then_some((place, number)));
+                            self.note_time(
+                                &session,
+                                &mut answer.times,
+                                (!was_held).then_some((place, number)),
+                            );
                         }
-                        self.end_try(&mut session, number, held, end, tag, share)
+                        self.end_try(&mut session, number, held, end, tag, share)?;
+                        if end == End::Refunded {
+                            let own = self.take_seal((session.connection.number, number), was_held, note);
+                            answer.grounds.extend(own.map(|it| (place, it)));
+                        }
+                        Ok(())
                     })
                 }
                 ItemOf::Recall { owner, id, leg_count, terms } => {
@@ -52,7 +58,7 @@ impl Ledger {
                 }
             };
             if let Err(objection) = done {
-                objections.push((place, objection));
+                answer.objections.push((place, objection));
             }
         }
         self.accounts.write_staged();
@@ -60,7 +66,7 @@ impl Ledger {
         self.tries.end_message();
         self.lines.close_run();
         self.end_session(&session);
-        Ok((objections, times))
+        Ok(answer)
     }
 
     /// Returns each end's hold, if that is in a batch.

@@ -85,6 +85,7 @@ impl Ledger {
     pub(super) fn forget_request(&mut self, id: &Id, account: u64) {
         let is_held = matches!(self.key_of(id, account), Some(Key::Try(name)) if self.tries.is_held(name));
         if id.date_as_request().is_some() && !is_held {
+            self.keys.logged.remove(&self.key_name(id, account));
             self.remove_key(id, account);
         }
     }
@@ -102,6 +103,7 @@ impl Ledger {
                 if is_usual {
                     self.remove_key(id, account)
                 } else {
+                    self.keys.logged.remove(&self.key_name(id, account));
                     self.free_key(id, account)
                 }
                 self.forget_item(id, account);

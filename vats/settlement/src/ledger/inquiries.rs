@@ -1,13 +1,16 @@
 //! What the bank beside a ledger asks of it, and cannot work out from its lines.
+//!
+//! A ledger uses up a key as it declines a try, but no book has that if the escrow had dropped the try, or never hears of it. The
+//! ledger cannot tell. So it calls an ID refunded only once its directory has that.
 
 use vatkeep_sdk::{granted, prelude::*};
 
-use super::{Connection, Ledger};
+use super::{Act, Connection, Ledger};
 use crate::{
     Cause, PATIENCE,
     escrow::{EscrowAgent, EscrowAgentCalls},
     id::{Id, check_id},
-    party::{GRANT, Tie},
+    party::{self, GRANT, Party, Role, Tie},
     wire::Objection,
 };
 
@@ -60,6 +63,57 @@ impl Ledger {
             Err(_) => IdState::Paid,
         })
     }
+}
+
+impl Ledger {
+    pub(super) fn keep_usable(&mut self, account: u64, id: &str) -> Result<IdState> {
+        let (state, id) = (self.state_of_id(account, id)?, Id::of(id));
+        let key = (account, id.to_string());
+        if matches!(state, IdState::Unused | IdState::Held)
+            && id.date().is_some()
+            && !self.keys.awaited_ids.contains(&key)
+        {
+            self.keys.awaited_ids.insert(&key, &());
+            self.log(&Act::Await(account, key.1));
+        }
+        Ok(state)
+    }
+
+    /// For an ID that it has as refunded. Returns what to wait for before it says so.
+    fn log_refund(&mut self, account: u64, id: &Id) -> Option<Promise<()>> {
+        let name = self.key_name(id, account);
+        match self.keys.logged.get(&name) {
+            Some(true) => return None,
+            Some(false) => {}
+            None if !self.party().read(Party::is_enrolled) => return None,
+            None => {
+                self.keys.logged.insert(&name, &false);
+                self.log(&Act::Refunded(account, id.to_string()));
+            }
+        }
+        Role::receipt(self)
+    }
+
+    pub(super) fn replay_refund(&mut self, id: &Id, account: u64) {
+        self.refund_once_free(id, account);
+        self.keys.logged.insert(&self.key_name(id, account), &true);
+    }
+}
+
+/// Gives the state of an ID once no restore can take it back.
+pub(super) async fn lasting(this: Ref<Ledger>, account: u64, id: &str, state: IdState) -> Result<IdState> {
+    let (key, history) = (Id::of(id), incarnation());
+    let receipt =
+        (state == IdState::Refunded).then(|| this.update(|ledger| ledger.log_refund(account, &key)));
+    let Some(receipt) = receipt.flatten() else { return Ok(state) };
+    if !matches!(timeout(PATIENCE / 2, receipt).await, Ok(Ok(()))) {
+        return Err(
+            Cause::LedgerUnavailable.refusal(format!("the ledger's directory has yet to hear of `{id}`"))
+        );
+    }
+    party::check_history(history)?;
+    this.update(|ledger| _ = ledger.keys.logged.update(&ledger.key_name(&key, account), |it| *it = true));
+    Ok(state)
 }
 
 /// If it is no longer known which escrow made the line, all that have made any must agree.

@@ -4,10 +4,12 @@
 //! key with its hold, and no other can then debit that account under that ID. A commit keeps the key, and so does a
 //! refund. Only a try that is dropped gives it back.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::prelude::*;
 
-use super::{EscrowNo, Ledger, TryName, staged::Staged};
+use super::{Connection, EscrowNo, Ledger, TryName, share::PackedShare, staged::Staged};
 use crate::{
     Cause,
     cause::Reason,
@@ -42,6 +44,12 @@ pub(super) struct Keys {
     /// Keys that a book has refunded while a hold from the backup had them.
     #[map(name = "refunded_later")]
     refunded_later: Map<KeyName, ()>,
+    /// Keys that a book has refunded for a try whose end is yet to come, and for no other.
+    #[map(name = "refunded_ahead")]
+    refunded_ahead: Map<KeyName, TryName>,
+    /// Refunded keys that are [in the log](super::inquiries), and whether the directory is known to have them.
+    #[map(name = "logged_refunds")]
+    pub logged: Map<KeyName, bool>,
     /// Dated IDs whose keys have never been forgotten, by account.
     #[map(name = "awaited_ids")]
     pub awaited_ids: Map<(u64, String), ()>,
@@ -65,9 +73,11 @@ impl Keys {
         self.staged.write(&mut self.rows);
     }
 
-    /// Whether none is awaited, or is to be refunded once it is free.
+    /// Whether none is awaited or logged, or is to be refunded once it is free.
     pub fn has_only_usual(&self) -> bool {
-        self.awaited_ids.iter().next().is_none() && self.refunded_later.iter().next().is_none()
+        self.awaited_ids.iter().next().is_none()
+            && self.refunded_later.iter().next().is_none()
+            && self.logged.iter().next().is_none()
     }
 
     /// The last and the first place of the file's next run of forgotten items.
@@ -181,7 +191,33 @@ impl Ledger {
         }
     }
 
+    /// For a refund of which it gets only the keys.
+    pub(super) fn refund_ahead(&mut self, id: &Id, account: u64, refund: TryName) {
+        let name = self.key_name(id, account);
+        let is_first =
+            self.key_of(id, account) != Some(Key::Refunded) && !self.is_refunded_later(id, account);
+        let first = if is_first { Some(refund) } else { self.keys.refunded_ahead.get(&name) };
+        self.refund_once_free(id, account);
+        self.keys.refunded_ahead.set_many([(name, first)]);
+    }
+
+    /// For a refund that has found no hold: whether another try has used up one of its keys.
+    pub(super) fn was_refunded_before(&mut self, own: &Connection, number: u64, share: &PackedShare) -> bool {
+        let mut has_met_another = false;
+        for account in BTreeSet::from_iter(share.debits().map(|it| it.account)) {
+            if self.key_of(&share.id, account) == Some(Key::Refunded) {
+                let first = self.keys.refunded_ahead.remove(&self.key_name(&share.id, account));
+                has_met_another |= first != Some((own.number, number));
+            }
+        }
+        let is_twin = |it: Connection| {
+            self.tries.ended((it.number, number)).is_some_and(|twin| twin.share.debits().next().is_some())
+        };
+        has_met_another && !self.connections.of_same_escrow(own).any(is_twin)
+    }
+
     pub(super) fn refund_once_free(&mut self, id: &Id, account: u64) {
+        self.keys.refunded_ahead.remove(&self.key_name(id, account));
         match self.key_of(id, account) {
             None => self.take_key(id, account, Key::Refunded, false),
             Some(Key::Try(name)) if self.tries.is_held(name) => {

@@ -4,17 +4,17 @@ use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::{self as rules, Books, Effect, Record, Step};
 
 use super::{
-    IS_CLOSED, Ledger,
+    IS_CLOSED, Ledger, TryName,
     keys::Key,
     migrate::STILL_READING,
-    records::Held,
+    records::{Ended, Held},
     share::PackedShare,
     tries::{Session, no_account},
 };
 use crate::{
     Cause,
     cause::Reason,
-    wire::{End, Move, Objection, Owner},
+    wire::{End, Grounds, Move, NO_SEAL, Objection, Owner},
 };
 
 const UNVOTED: &str = "the ledger's hook has not accepted it";
@@ -22,6 +22,10 @@ const UNVOTED: &str = "the ledger's hook has not accepted it";
 /// How a hub has an ID refunded: by a payment under this reference, to an account that no ledger can open.
 fn is_void(share: &PackedShare) -> bool {
     share.moves.last().is_some_and(|it| it.account == u64::MAX) && share.shown_bytes().ends_with(b"voided")
+}
+
+pub(super) fn declined_for(answer: &Result<(), Objection>) -> Option<Cause> {
+    if let Err(Objection::Declined(reason)) = answer { Some(reason.code) } else { None }
 }
 
 /// A share for which the ledger has no hold.
@@ -171,7 +175,11 @@ impl Ledger {
                     self.put_off_vote(name, timeout_ms);
                 }
             }
-            Some(Effect::Decline) => self.keep_refund(session, number, share, None),
+            Some(Effect::Decline) => {
+                self.keep_refund(session, number, share, None);
+                declined_for(&answer).inspect(|code| self.tries.keep_grounds(name, &Grounds::Own(*code)));
+            }
+            None if !is_deal => self.note_if_paid(name, share, &answer),
             other => assert!(other.is_none(), "a reserve only holds or declines"),
         }
         answer
@@ -191,6 +199,7 @@ impl Ledger {
                 let moves = held.share.moves.clone();
                 self.end_hold_of(session, number, held, End::Refunded, None);
                 self.review_funds(&moves);
+                declined_for(&answer).inspect(|code| self.tries.keep_grounds(name, &Grounds::Own(*code)));
             }
             other => assert!(other.is_none(), "a hold is only agreed to or declined"),
         }
@@ -242,9 +251,39 @@ impl Ledger {
             (Some(Effect::End(end)), Some(held), _) => {
                 self.end_hold_of(session, number, held, end, Some(tag))
             }
-            (Some(Effect::Refund), None, Some(share)) => self.keep_refund(session, number, share, Some(tag)),
+            (Some(Effect::Refund), None, Some(share)) => {
+                if self.was_refunded_before(&session.connection, number, &share) {
+                    self.tries.keep_grounds(name, &Grounds::Own(Cause::RefundedBefore));
+                }
+                self.keep_refund(session, number, share, Some(tag))
+            }
+            (None, None, Some(share)) => self.note_if_paid(name, share, &answer),
             (effect, held, _) => assert!(effect.is_none() && held.is_none(), "an end leaves no hold"),
         }
         answer
+    }
+
+    /// Its escrow may call the try committed, as a repeat, and must be able to do so again after a restore.
+    #[cold]
+    fn note_if_paid(&mut self, name: TryName, share: PackedShare, answer: &Result<(), Objection>) {
+        if let Err(Objection::Paid(owner)) = answer {
+            self.tries.keep_end(name, &Ended::repeat(share), None);
+            self.tries.keep_grounds(name, &Grounds::Paid(owner.clone()));
+        }
+    }
+
+    /// For a refund to which it has agreed. The escrow's code takes the place of the ledger's own, unless that is of a repeat.
+    /// Returns what it has if it does not take the seal.
+    #[cold]
+    pub(super) fn take_seal(&mut self, name: TryName, was_held: bool, note: &[u8]) -> Option<Grounds> {
+        let own = if was_held { None } else { self.tries.grounds(name) };
+        let is_repeat = matches!(own, Some(Grounds::Own(Cause::RefundedBefore) | Grounds::Paid(_)));
+        let Some(&seal) = note.last_chunk().filter(|seal| **seal != NO_SEAL && !is_repeat) else {
+            return own;
+        };
+        if was_held || own.is_some() || self.tries.ended_record(name) != Record::Nothing {
+            self.tries.keep_grounds(name, &Grounds::Escrows(seal));
+        }
+        None
     }
 }

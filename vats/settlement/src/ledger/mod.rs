@@ -620,8 +620,9 @@ impl Ledger {
     }
 
     /// For that vat. It outlasts the ID's line.
-    pub fn id_state(&self, account: u64, id: String) -> Result<IdState> {
-        self.state_of_id(account, &id)
+    pub async fn id_state(this: Ref<Self>, account: u64, id: String) -> Result<IdState> {
+        let state = this.read(|ledger| ledger.state_of_id(account, &id))?;
+        inquiries::lasting(this, account, &id, state).await
     }
 
     /// For that vat: whether each account is this ledger's, and has yet to use the ID.
@@ -635,17 +636,9 @@ impl Ledger {
     }
 
     /// As `id_state`, for an order that may wait long. An unused ID stays usable however old it gets.
-    pub fn await_id(&mut self, account: u64, id: String) -> Result<IdState> {
-        let (state, id) = (self.state_of_id(account, &id)?, crate::id::Id::of(&id));
-        let key = (account, id.to_string());
-        if matches!(state, IdState::Unused | IdState::Held)
-            && id.date().is_some()
-            && !self.keys.awaited_ids.contains(&key)
-        {
-            self.keys.awaited_ids.insert(&key, &());
-            self.log(&Act::Await(account, key.1));
-        }
-        Ok(state)
+    pub async fn await_id(this: Ref<Self>, account: u64, id: String) -> Result<IdState> {
+        let state = this.update(|ledger| ledger.keep_usable(account, &id))?;
+        inquiries::lasting(this, account, &id, state).await
     }
 
     /// For that vat: whether a hold under this ID would credit the account. `None` if a restore has interrupted the search.

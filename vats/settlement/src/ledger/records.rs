@@ -15,9 +15,9 @@ use super::{
     share::{PackedIds, PackedShare},
 };
 use crate::{
-    packing::{append, unpack},
+    packing::{append, pack, unpack},
     resync::Dated,
-    wire::{DEAL_FACT, End, Share},
+    wire::{DEAL_FACT, End, Grounds, Share},
 };
 
 /// Payments wait behind each slice.
@@ -72,6 +72,15 @@ impl Held {
 }
 
 impl Ended {
+    /// Of a try whose ID another had paid. Only its escrow is shown it, and the rules have no record of the try.
+    pub fn repeat(share: PackedShare) -> Self {
+        Self { share, end: End::Dropped, tag: None, at: now(), dated: None }
+    }
+
+    pub fn is_repeat(&self) -> bool {
+        (self.end, self.tag) == (End::Dropped, None)
+    }
+
     pub fn first_ended(&self) -> Dated {
         self.dated.unwrap_or(self.at.into())
     }
@@ -154,6 +163,9 @@ pub(super) struct Tries {
     /// The hold that had a deal's key when a book put the deal back.
     #[map(name = "rivals")]
     pub rivals: Map<TryName, TryName>,
+    /// Why tries did not commit, for an escrow that has lost that.
+    #[map(name = "grounds")]
+    grounds: Map<TryName, Bytes>,
 }
 
 fn rows_of<V: vatkeep_sdk::Stored>(rows: &Map<TryName, V>, from: TryName) -> impl Iterator<Item = (u64, V)> {
@@ -301,11 +313,15 @@ impl Tries {
 
     /// For a try that it does not hold.
     pub fn ended_record(&self, name: TryName) -> Record {
-        match self.ended(name) {
+        match self.ended(name).filter(|it| !it.is_repeat()) {
             Some(Ended { tag: Some(_), end, .. }) => Record::Ended(end),
             Some(Ended { tag: None, .. }) => Record::Declined,
             None => Record::Nothing,
         }
+    }
+
+    pub fn grounds(&self, name: TryName) -> Option<Grounds> {
+        self.grounds.get(&name).map(|row| unpack(&row))
     }
 
     pub fn last_forgotten(&self, connection: ConnectionNo) -> u64 {
@@ -493,6 +509,11 @@ impl Tries {
         }
     }
 
+    /// For a try that it has as refunded, or as a repeat.
+    pub fn keep_grounds(&mut self, name: TryName, grounds: &Grounds) {
+        self.grounds.insert(&name, &pack(grounds));
+    }
+
     pub fn keep_hold(&mut self, name: TryName, held: &Held) {
         self.held.insert(&name, &held.to_row());
         let hand = self.hand(name.0);
@@ -554,6 +575,7 @@ impl Tries {
     fn forget_batch(&mut self, name: TryName, ends: Ends) -> Vec<(u64, PackedShare)> {
         let batch = Batch { shares: self.batches.remove(&name).expect(WHOLE), ends };
         self.closed_batches.set_many([(name, None::<Ends>)]);
+        self.grounds.set_many(batch.refunded().map(|number| ((name.0, number), None::<Bytes>)));
         (0..batch.len()).map(|nth| (batch.number(nth), batch.share(nth))).collect()
     }
 
@@ -567,6 +589,7 @@ impl Tries {
             self.deal_facts.insert(&name, &fact.to_row());
         }
         self.ended.set_many([(name, None::<Bytes>)]);
+        self.grounds.set_many((ended.end != End::Committed).then_some((name, None::<Bytes>)));
         ended.share
     }
 }

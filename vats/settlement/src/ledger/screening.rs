@@ -7,12 +7,12 @@
 use vatkeep_sdk::{granted, prelude::*};
 use vatkeep_settlement_core::ledger::{self as rules, Effect, Step};
 
-use super::{Act, Connection, Ledger, TryName, records::Held};
+use super::{Act, Connection, Ledger, TryName, life::declined_for, records::Held};
 use crate::{
     Accounts, Cause, DEFAULT_TIMEOUT_MS, Side,
     cause::Reason,
     party::{Role, Tie, check_address, recorded},
-    wire::{End, Move, Objection},
+    wire::{End, Grounds, Move, Objection},
 };
 
 /// The name under which a hook grants an object that has the method `screen(Proposal) -> Verdict`.
@@ -189,8 +189,8 @@ pub(super) async fn vote(ledger: Ref<Ledger>, tie: &Tie, number: u64) -> Result<
         Err(_) => Some(Reason::timed_out()),
     };
     let Step { effect, answer } = rules::screened(reason.map_or(Ok(()), Err));
-    let is_declined = effect == Some(Effect::DeclineHold);
-    ledger.update(|ledger| ledger.take_verdict(tie, number, is_declined))?;
+    let declined_for = declined_for(&answer).filter(|_| effect == Some(Effect::DeclineHold));
+    ledger.update(|ledger| ledger.take_verdict(tie, number, declined_for))?;
     Ok(answer.err())
 }
 
@@ -263,11 +263,12 @@ impl Ledger {
         Ok((screening.map(|it| it.hook).filter(|_| !proposal.legs.is_empty()), proposal))
     }
 
-    fn take_verdict(&mut self, tie: &Tie, number: u64, is_declined: bool) -> Result<()> {
+    fn take_verdict(&mut self, tie: &Tie, number: u64, declined_for: Option<Cause>) -> Result<()> {
         let (connection, ..) = self.awaiting_vote(tie, number)?;
         let name = (connection.number, number);
         self.tries.unscreened.remove(&name);
-        if is_declined {
+        if let Some(code) = declined_for {
+            self.tries.keep_grounds(name, &Grounds::Own(code));
             let mut session = self.begin_session(connection);
             let held = self.tries.take_hold(name, None).expect("the ledger holds it");
             self.end_hold_of(&mut session, number, held, End::Refunded, None);

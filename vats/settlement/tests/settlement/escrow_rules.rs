@@ -184,8 +184,7 @@ fn no_look_up_of_a_restored_escrow_says_less_than_before() {
 }
 
 #[test]
-#[should_panic(expected = "its code has changed")]
-fn known_issue_a_restored_escrow_loses_a_refunds_code() {
+fn a_restored_escrow_gets_a_refunds_code_back() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let backup = back_up(&world, &[market.hub]);
@@ -195,8 +194,7 @@ fn known_issue_a_restored_escrow_loses_a_refunds_code() {
 }
 
 #[test]
-#[should_panic(expected = "it is unknown")]
-fn known_issue_a_repeat_is_forgotten_if_the_directory_lacks_it() {
+fn a_repeat_outlasts_its_escrow_though_the_directory_lacks_it() {
     let world = World::new();
     let market = Enrolled::new(&world);
     market.spare().pay("x", 1);
@@ -210,8 +208,7 @@ fn known_issue_a_repeat_is_forgotten_if_the_directory_lacks_it() {
 }
 
 #[test]
-#[should_panic(expected = "it is unused again")]
-fn known_issue_a_restore_frees_an_id_that_was_declined_after_its_try_had_failed() {
+fn no_restore_frees_an_id_that_was_shown_as_refunded_after_its_try_had_failed() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let backup = back_up(&world, &[market.banks[0]]);
@@ -228,8 +225,7 @@ fn known_issue_a_restore_frees_an_id_that_was_declined_after_its_try_had_failed(
 }
 
 #[test]
-#[should_panic(expected = "it passes for a first refund")]
-fn known_issue_a_repeat_that_times_out_hides_an_earlier_refund() {
+fn a_repeat_that_times_out_tells_of_an_earlier_refund() {
     let world = World::new();
     let market = Market::native(&world);
     let spare = market.spare(escrow::run);

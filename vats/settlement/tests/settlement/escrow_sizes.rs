@@ -133,7 +133,7 @@ fn follow<C>(mut next: impl FnMut(Option<C>) -> Option<C>) {
 #[test]
 fn no_mix_of_scattered_work_traps() {
     // The last three once found a slice of judging, a prune and a message of recalls.
-    (0..13).chain([20, 71, 135]).for_each(do_scattered_work);
+    seeds((0..13).chain([20, 71, 135])).for_each(do_scattered_work);
 }
 
 #[test]

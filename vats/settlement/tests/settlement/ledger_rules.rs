@@ -206,7 +206,7 @@ fn any_deed(random: &mut fastrand::Rng, hub: &(String, String)) -> Deed {
         12 => {
             let end = Some((End::Committed, [0; 8]));
             let entry = Booked::Try { number, share: any_share(random), timeout_ms: Some(1), end };
-            Deed::PutBack(name, pack_page(&[entry], &Default::default()))
+            Deed::PutBack(name, pack_page(&[entry], &Default::default(), &Default::default()))
         }
         _ => Deed::Other(random.u8(..OTHERS), name, number),
     }
@@ -588,7 +588,7 @@ fn known_issue_an_escrow_can_commit_a_hold_that_was_being_screened_in_a_backup()
     assert_eq!((market.open_holds(0), ledger.balance(2).wait().unwrap().balance), (0, OPENING));
     restore(&world, &backups);
     let book = [Booked::End { number: 1, end: End::Committed, tag: [0; 8] }];
-    _ = stranger.give_book(pack_page(&book, &Default::default())).wait();
+    _ = stranger.give_book(pack_page(&book, &Default::default(), &Default::default())).wait();
     ledger.open_without(&recovery(ledger).waits_for[0].party).wait().unwrap();
     assert_eq!(ledger.balance(2).wait().unwrap().balance, OPENING, "the declined credit was made");
 }

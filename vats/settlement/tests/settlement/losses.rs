@@ -315,7 +315,5 @@ fn run(seed: u64) {
 
 #[test]
 fn any_parties_are_lost_at_any_step_and_each_id_is_paid_whole_and_at_most_once() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..30".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(run);
+    seeds(0..30).for_each(run);
 }

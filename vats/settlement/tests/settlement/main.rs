@@ -19,6 +19,7 @@ mod escrow_sizes;
 mod faults;
 mod file_answers;
 mod files;
+mod final_answers;
 mod gate;
 mod joint;
 mod large;
@@ -66,6 +67,13 @@ const NAMES: [&str; 2] = ["east", "west"];
 
 fn any_terms() -> Terms {
     Terms { debit: Accounts::all(), credit: None, limit: u64::MAX }
+}
+
+/// `SEEDS=FIRST..END` runs others.
+fn seeds(usual: impl Iterator<Item = u64>) -> impl Iterator<Item = u64> {
+    let Ok(seeds) = std::env::var("SEEDS") else { return Vec::from_iter(usual).into_iter() };
+    let (first, end) = seeds.split_once("..").unwrap();
+    Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()).into_iter()
 }
 
 /// An escrow on one kernel, and a ledger on each of two others, with accounts 1 to 3.

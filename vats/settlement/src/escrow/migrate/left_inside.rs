@@ -11,7 +11,7 @@ use crate::{
     escrow::{Act, Courier, Escrow, Task, attempt::Try},
     ledger::{LedgerAgent, LedgerAgentCalls},
     party::{GRANT, Role, pause, recorded},
-    resync::{Reported, Said, read_report, weight},
+    resync::{Paged, Reported, Said, read_report, weight},
     wire::End,
 };
 
@@ -128,7 +128,7 @@ impl Escrow {
 
     /// Returns where to go on from.
     fn log_pruned_page(&self, ledger: &str, page: &[u8]) -> Result<Option<u64>> {
-        let ((rows, dates), secret) = (read_report(page)?, self.secret());
+        let (Paged { entries: rows, dates, .. }, secret) = (read_report(page)?, self.secret());
         let most = self.witnesses.last_of_0_6().min(self.books.forgotten.get(ledger).unwrap_or(0));
         for Reported { number, said, id, sealed } in &rows {
             let end = match *said {

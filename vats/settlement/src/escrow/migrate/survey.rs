@@ -172,7 +172,7 @@ pub(in crate::escrow) async fn send_refunds(this: Ref<Escrow>, ledger: &str, fro
         other => *other == Objection::Lost,
     };
     let is_told = |place| {
-        answer.as_ref().is_ok_and(|(all, _)| !all.iter().any(|(its, it)| *its == place && may_pass(it)))
+        answer.as_ref().is_ok_and(|it| !it.objections.iter().any(|(its, it)| *its == place && may_pass(it)))
     };
     let told =
         Vec::from_iter((0..).zip(&numbers).filter(|(place, _)| is_told(*place)).map(|(_, number)| *number));

@@ -16,7 +16,7 @@ use crate::{
     },
     packing::pack,
     resync::{BOOK_PAGE_LEGS, Booked, Dated, PAGE_BYTES, PAGE_LEGS, TOO_OLD_LEDGER as TOO_OLD},
-    wire::{End, Share},
+    wire::{End, Grounds, NO_SEAL, Share},
 };
 
 /// How many legs of any ledger's one crank looks at.
@@ -115,7 +115,18 @@ impl Escrow {
             _ => None,
         };
         let dates = crate::resync::Dates::from_iter(entries.iter().filter_map(date));
-        (!entries.is_empty()).then(|| crate::resync::pack_page(entries, &dates))
+        let secret = self.secret();
+        let explain = |entry: &Booked| match *entry {
+            Booked::End { number, end: End::Refunded, .. }
+            | Booked::Try { number, end: Some((End::Refunded, _)), .. } => {
+                let attempt = self.tries.get(number, &mut near)?;
+                let seal = attempt.seal_of_reason(number, attempt.part_at(ledger), &secret)?;
+                (seal != NO_SEAL).then_some((number, Grounds::Escrows(seal)))
+            }
+            _ => None,
+        };
+        let reasons = crate::resync::Reasons::from_iter(entries.iter().filter_map(explain));
+        (!entries.is_empty()).then(|| crate::resync::pack_page(entries, &dates, &reasons))
     }
 
     /// No later try has been sent there, unless it has been rebuilt since.

@@ -124,7 +124,7 @@ pub(crate) enum Act {
     SkippedAt(Time),
     /// The gift ID of a teller that a desk gave.
     Payee(u64),
-    /// Tries that were called committed since another had paid their ID. No ledger keeps that.
+    /// Tries that were called committed since another had paid their ID. No book has that.
     Repeats(Vec<logged::Repeat>),
 }
 
@@ -186,6 +186,9 @@ pub(super) struct Restoration {
     /// By the log, each of these had confirmed every earlier try when it was gone.
     #[map(name = "confirmed_before")]
     confirmed_before: Map<String, u64>,
+    /// The part whose ledger had told a try that its ID was paid, and by which, until the try is judged.
+    #[map(name = "reported_owners")]
+    owners: Map<u64, Bytes>,
     /// What ledgers have reported of tries whose terms have not come.
     #[map(name = "strays")]
     strays: Map<(u64, String), Bytes>,

@@ -20,8 +20,8 @@ use crate::{
     ledger::DoorCalls,
     packing::{pack, unpack},
     party::{Party, Role, next_epoch, pause},
-    resync::{PAGE_LEGS, Reported, Said, read_report},
-    wire::{End, Item},
+    resync::{PAGE_LEGS, Paged, Reported, Said, read_report},
+    wire::{End, Grounds, Item},
 };
 
 const INCOMPLETE: Alarm = Alarm::new(
@@ -104,7 +104,8 @@ impl Escrow {
         after: u64,
         is_whole: bool,
     ) -> Result<(u64, bool)> {
-        let ((rows, dates), lead) = (read_report(page)?, self.recovery.leads.get(ledger).unwrap_or(0));
+        let Paged { entries: rows, dates, reasons } = read_report(page)?;
+        let lead = self.recovery.leads.get(ledger).unwrap_or(0);
         let date = |number| dates.get(&number).map(|it| Time(it.at.0.saturating_sub_signed(lead)).min(now()));
         let is_sound = rows.len() <= PAGE_LEGS && rows.is_sorted_by(|one, other| one.number < other.number);
         ensure!(is_sound, "its report is too long, or out of order");
@@ -116,14 +117,14 @@ impl Escrow {
         let (mut round, mut fetched, mut near) = (Round::new(), 0, Near::default());
         let mut last = after;
         for row in rows.into_iter().filter(|it| it.number > after).sliced() {
-            let (number, said) = (row.number, row.said);
+            let (number, said, grounds) = (row.number, row.said, reasons.get(&row.number));
             last = number;
             if let Said::Ended(End::Refunded, tag) = said
                 && let Some(fact) = secret.fact_of(number, tag)
             {
                 let (at, number) = (fact.and(date(number)), number - u64::from(fact.is_none()));
-                fetched +=
-                    u64::from(self.take_fact(ledger, number, fact, at, &row.sealed, &secret) == Some(true));
+                let is_new = self.take_fact(ledger, number, (fact, grounds), at, &row.sealed, &secret);
+                fetched += u64::from(is_new == Some(true));
                 near = Near::default();
                 continue;
             }
@@ -137,6 +138,11 @@ impl Escrow {
                 continue;
             };
             it.hear_report(part, said, is_whole, link.is_remote, &secret);
+            match grounds {
+                Some(Grounds::Paid(owner)) => self.recovery.owners.insert(&number, &pack(&(part, owner))),
+                Some(grounds) => it.hear_grounds(Some(part), grounds, &secret),
+                None => {}
+            }
             if let (Stage::Done, Some(at)) = (it.attempt.parts()[part].stage, date(number)) {
                 if dates[&number].is_exact || !link.is_remote {
                     it.attempt.note_applied(part, dates[&number].at);
@@ -167,7 +173,7 @@ impl Escrow {
         &mut self,
         ledger: &str,
         number: u64,
-        fact: Fact,
+        (fact, grounds): (Fact, Option<&Grounds>),
         at: Option<Time>,
         sealed: &[u8],
         secret: &Secret,
@@ -187,6 +193,7 @@ impl Escrow {
             return None;
         }
         it.attempt.apply(Event::Testified(fact, ledger.to_owned()));
+        grounds.inspect(|grounds| it.hear_grounds(None, grounds, secret));
         self.books.add(ledger, number);
         if is_new {
             it.attempt.terms.parts.iter().for_each(|part| self.suspect_if_unknown(&part.ledger));
@@ -313,6 +320,9 @@ impl Escrow {
             findings.is_logged_funded = self.earlier.unmarked.get(&it.number) == Some(true);
         }
         it.attempt.apply(Event::Judged(findings));
+        if let Some((part, owner)) = self.recovery.owners.remove(&it.number).map(|row| unpack(&row)) {
+            it.attempt.apply(Event::FoundPaid(part, owner));
+        }
         if it.attempt.end().is_none() {
             self.recovery.found_undecided.insert(&it.number, &incarnation());
         }

@@ -5,6 +5,7 @@ use vatkeep_sdk::prelude::*;
 
 use crate::{
     Decision,
+    id::Id,
     ledger::{
         Ledger, Screening, Terms, TryName,
         controls::Control,
@@ -76,6 +77,8 @@ pub(crate) enum Act {
     /// In order.
     Bar(Vec<Bar>),
     DeadlineFloors(Floors),
+    /// It has been asked about an account's ID, which it has as refunded.
+    Refunded(u64, String),
 }
 
 impl From<Note> for Act {
@@ -106,6 +109,11 @@ impl Ledger {
             Act::Memo((hook, id), _, until) => Life::While {
                 subject: format!("memo {until} {hook} {id}"),
                 is_kept: now() <= Time(until),
+                needed_by: Needs::Nobody,
+            },
+            Act::Refunded(account, id) => Life::While {
+                is_kept: self.keys.logged.contains(&self.key_name(&Id::of(&id), account)),
+                subject: format!("refunded {account} {id}"),
                 needed_by: Needs::Nobody,
             },
             _ => Life::Lasting,
@@ -197,6 +205,7 @@ impl Ledger {
             Act::ResolveEarlier(hold, decision, note) => _ = self.resolve_earlier(hold, decision, note),
             Act::Await(account, id) => self.keys.awaited_ids.insert(&(account, id), &()),
             Act::EndAwait(account, id) => _ = self.keys.awaited_ids.remove(&(account, id)),
+            Act::Refunded(account, id) => self.replay_refund(&Id::of(&id), account),
             Act::CountsFrom(account, at, cut) => self.date_first_control(account, at, cut),
             Act::CountsAt(_, account, _) => self.days.doubt(account),
             Act::Resolve(name, decision, note) => self.end_orphan(name, decision, &note),

@@ -6,7 +6,7 @@ use super::Lack;
 use crate::{
     Sketch,
     escrow::{EscrowAgent, EscrowAgentCalls},
-    ledger::{Connection, IdState, Ledger, LedgerReader},
+    ledger::{Connection, IdState, Ledger, LedgerReader, inquiries},
     party::{self, Deed, GRANT, Kind, Party, Role, Roll, Tie, Turn, pause},
     resync::Greeting,
 };
@@ -66,12 +66,21 @@ impl LedgerAgent {
     }
 
     /// `None` unless the calling escrow may debit the account.
-    pub fn id_state(&self, name: String, account: u64, id: String) -> Result<Option<IdState>> {
-        self.serve(name, None, |ledger, _, connection| {
+    pub async fn id_state(
+        this: Ref<Self>,
+        name: String,
+        account: u64,
+        id: String,
+    ) -> Result<Option<IdState>> {
+        let look_up = |ledger: &mut Ledger, _: &Tie, connection: Connection| {
             let terms = ledger.terms_of(&connection);
             let may_debit = terms.is_none_or(|terms| terms.is_ok_and(|it| it.debit.contains(account)));
             may_debit.then(|| ledger.state_of_id(account, &id)).transpose()
-        })
+        };
+        let Some(state) = this.read(|agent| agent.serve(name.clone(), None, look_up))? else {
+            return Ok(None);
+        };
+        inquiries::lasting(this.read(|agent| agent.ledger), account, &id, state).await.map(Some)
     }
 
     /// Begins a resync with the calling escrow, which is in this epoch.

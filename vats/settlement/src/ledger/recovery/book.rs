@@ -17,7 +17,7 @@ use crate::{
         tries::Session,
     },
     party::{Role, Tie},
-    resync::{Booked, Dates, read_book},
+    resync::{Booked, Dates, Paged, Reasons, read_book},
     wire::{End, Move, Share},
 };
 
@@ -66,7 +66,7 @@ impl Ledger {
         self.check_takes_books()?;
         let mut runs = Vec::<(_, Vec<Booked>)>::new();
         let has_switched = self.connections.mandate_of(&connection, 0).is_some();
-        let (entries, dates) = read_book(page)?;
+        let Paged { entries, dates, reasons } = read_book(page)?;
         for entry in entries {
             let number = match entry {
                 Booked::End { number, .. } | Booked::Try { number, .. } | Booked::Keys(number, _) => number,
@@ -80,7 +80,9 @@ impl Ledger {
         }
         for (former, run) in runs {
             let mandate = former.unwrap_or_else(|| connection.mandate.clone());
-            if let Some(lack) = self.take_run(tie, Connection { mandate, ..connection }, gap, run, &dates)? {
+            if let Some(lack) =
+                self.take_run(tie, Connection { mandate, ..connection }, gap, run, (&dates, &reasons))?
+            {
                 return Ok(Some(lack));
             }
         }
@@ -94,7 +96,7 @@ impl Ledger {
         connection: Connection,
         gap: u64,
         run: Vec<Booked>,
-        dates: &Dates,
+        (dates, reasons): (&Dates, &Reasons),
     ) -> Result<Option<String>> {
         let scope =
             connection.mandate.as_ref().zip(self.terms_of(&connection)).map(|((name, _), present)| {
@@ -125,9 +127,15 @@ impl Ledger {
                 Booked::End { number, .. } | Booked::Try { number, .. } => dates.get(&number).copied(),
                 _ => None,
             };
+            let refund = match entry {
+                Booked::End { number, end: End::Refunded, .. }
+                | Booked::Try { number, end: Some((End::Refunded, _)), .. } => reasons.get_key_value(&number),
+                _ => None,
+            };
             let (dated, last_line) = (self.date_booked(booked), self.feed.last());
             session.dated = Some(dated);
             fetched += u64::from(self.put_back(&mut session, entry, scope.as_deref())?);
+            refund.inspect(|(number, it)| self.tries.keep_grounds((session.connection.number, **number), it));
             self.mark_recovered(last_line, dated);
         }
         self.end_session(&session);
@@ -200,9 +208,9 @@ impl Ledger {
             Booked::Try { number, share, timeout_ms, end } => (number, share, timeout_ms, end),
             Booked::Earlier { share, end } => return self.put_back_earlier(session, &share, end),
             Booked::Listed(share, listing) => return self.take_listed(session, share, listing),
-            Booked::Keys(_, share) if share.debits().all(|it| allows(scope, it)) => {
+            Booked::Keys(number, share) if share.debits().all(|it| allows(scope, it)) => {
                 PackedShare::of(&share)?;
-                share.debits().for_each(|it| self.refund_once_free(&share.id, it.account));
+                share.debits().for_each(|it| self.refund_ahead(&share.id, it.account, name(number)));
                 return Ok(false);
             }
             _ => return Ok(false),

@@ -9,6 +9,7 @@ use crate::{
         records::{Ended, Held, Kept},
     },
     resync::{Dated, Dates, PAGE_BYTES, PAGE_LEGS, Reported, Said, pack_page, weight},
+    wire::End,
 };
 
 const TOO_OLD: &str = "it has pruned settlements that this escrow lacks; restore a newer backup";
@@ -22,6 +23,8 @@ type Told = (Reported, Option<Dated>);
 fn tell(number: u64, kept: Kept) -> Told {
     let (said, dated, share) = match kept {
         Kept::Held(held) => (Said::Held, None, held.share),
+        // No escrow takes this tag for its own.
+        Kept::Ended(it) if it.is_repeat() => (Said::Ended(it.end, [0; _]), None, it.share),
         Kept::Ended(it) => {
             (it.tag.map_or(Said::Declined, |tag| Said::Ended(it.end, tag)), Some(it.first_ended()), it.share)
         }
@@ -98,6 +101,8 @@ impl Ledger {
                 it.said = Said::Unscreened;
             }
         }
-        pack_page(&page, &dates)
+        let unpaid = page.iter().filter(|it| matches!(it.said, Said::Ended(End::Refunded | End::Dropped, _)));
+        let explain = |it: &Reported| Some((it.number, self.tries.grounds((connection, it.number))?));
+        pack_page(&page, &dates, &unpaid.filter_map(explain).collect())
     }
 }

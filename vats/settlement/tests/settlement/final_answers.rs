@@ -1,0 +1,142 @@
+//! No later answer about an ID contradicts an earlier one, whatever is cut off, full or restored meanwhile.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatkeep_settlement::ledger::IdState;
+
+use crate::{recovery::*, *};
+
+const IDS: usize = 12;
+
+/// What has been said of each ID: by each escrow, and by its payer's ledger.
+#[derive(Default)]
+struct Said {
+    statuses: BTreeMap<(usize, String), (Outcome, Option<Cause>)>,
+    states: BTreeMap<String, IdState>,
+    /// How many codes have been given again after their escrow's restore.
+    regained: usize,
+}
+
+impl Said {
+    fn hear(&mut self, escrow: usize, id: &str, status: Option<Status>) {
+        let (key, now) = ((escrow, id.to_owned()), status.as_ref().map(|it| (it.outcome, it.code)));
+        self.regained +=
+            usize::from(status.and_then(|it| it.reason).is_some_and(|it| it.contains("only the code")));
+        match (self.statuses.get(&key), now) {
+            (None, None | Some((Outcome::Pending, _))) => {}
+            (Some((Outcome::Refunded, _)), Some((Outcome::Refunded, Some(Cause::Unknown)))) => {}
+            (None, Some(now))
+            | (Some((Outcome::Refunded, Some(Cause::Unknown))), Some(now @ (Outcome::Refunded, _))) => {
+                let state = if now.0 == Outcome::Committed { IdState::Paid } else { IdState::Refunded };
+                assert!(self.states.get(id).is_none_or(|it| *it == state), "`{id}` is {now:?}");
+                self.statuses.insert(key, now);
+            }
+            (Some(before), now) => assert_eq!(now, Some(*before), "`{id}` at escrow {escrow}"),
+        }
+    }
+
+    fn hear_ledger(&mut self, id: &str, state: IdState) {
+        match self.states.get(id) {
+            None if matches!(state, IdState::Paid | IdState::Refunded) => {
+                _ = self.states.insert(id.to_owned(), state)
+            }
+            before => {
+                assert!(before.is_none_or(|it| *it == state), "`{id}` was {before:?}, and is {state:?}")
+            }
+        }
+    }
+}
+
+/// Returns how many codes were regained.
+fn run(seed: u64) -> usize {
+    println!("seed {seed}");
+    let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new());
+    let market = Enrolled::new(&world);
+    let markets = [&market.market, &market.spare()];
+    let desks = markets.map(|it| world.remote(it.escrow.desk().wait().unwrap()).pin());
+    let kernels = [markets[0].hub, markets[1].hub, market.banks[0], market.banks[1]];
+    let (mut said, mut backups) = (Said::default(), back_up(&world, &kernels));
+    let ask = |said: &mut Said| {
+        for id in (0..IDS).map(|it| it.to_string()) {
+            for (escrow, desk) in desks.iter().enumerate() {
+                desk.status(&id).wait().into_iter().for_each(|status| said.hear(escrow, &id, status));
+            }
+            market.ledgers[0]
+                .id_state(1, &id)
+                .wait()
+                .into_iter()
+                .for_each(|state| said.hear_ledger(&id, state));
+        }
+    };
+    let mend = || {
+        world.heal();
+        world.set_disk_full(market.banks[1], false);
+        world.advance(A_WHILE);
+    };
+    for _ in 0..80 {
+        let (escrow, place) = (random.usize(..2), random.usize(..kernels.len()));
+        match random.u8(..20) {
+            0..8 => {
+                let (id, amount) = (random.usize(..IDS).to_string(), [1, 1, 5000][random.usize(..3)]);
+                let mut terms = markets[escrow].swap(&id, amount);
+                terms.legs[1].account = [2, 2, 2, 9][random.usize(..4)];
+                terms.timeout_ms = Some([100, 5000][random.usize(..2)]);
+                desks[escrow].settle(terms);
+                (0..random.u8(..20)).for_each(|_| _ = world.step());
+            }
+            8..11 => {
+                world.cut(kernels[escrow], [market.banks[0], market.banks[1], market.home][random.usize(..3)])
+            }
+            11 => world.set_disk_full(market.banks[1], random.bool()),
+            12 => world.heal(),
+            13 | 14 => world.advance(Duration::from_millis(1 << random.u8(..14))),
+            15 => backups[place].1 = world.backup(kernels[place]),
+            16 | 17 => ask(&mut said),
+            _ => {
+                ask(&mut said);
+                world.set_disk_full(market.banks[1], false);
+                world.restore(kernels[place], &backups[place].1);
+                ask(&mut said);
+                mend();
+            }
+        }
+    }
+    mend();
+    ask(&mut said);
+    said.regained
+}
+
+#[test]
+fn no_answer_about_an_id_is_taken_back() {
+    assert!(seeds(0..100).map(run).sum::<usize>() > 0);
+}
+
+#[test]
+fn a_repeat_is_never_pending_again_while_its_escrow_recovers() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let backup = back_up(&world, &[market.hub]);
+    market.settle("short", 5000).wait().unwrap();
+    world.cut(market.hub, market.banks[0]);
+    restore(&world, &backup);
+    let repeat = market.settle("short", 5000).wait().map_err(|it| it.data::<Refusal>());
+    assert_eq!(repeat, Err(Some(Refusal { code: Cause::UnderWay, repeat: true })));
+}
+
+#[test]
+#[should_panic(expected = "it is unknown")]
+fn known_issue_a_repeat_beside_its_payer_is_forgotten_if_the_directory_lacks_it() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let escrow = world.deploy(market.banks[0], "escrow", escrow::run, ());
+    market.enrol(escrow, None);
+    let own = Market { hub: market.banks[0], escrow, tellers: market.connect(escrow), ..market.market };
+    market.pay("x", 1);
+    let backup = back_up(&world, &[own.hub]);
+    world.cut(own.hub, market.home);
+    own.pay("x", 1);
+    restore(&world, &backup);
+    world.heal();
+    world.advance(A_WHILE);
+    assert!(own.outcome("x").is_some(), "it is unknown");
+}
