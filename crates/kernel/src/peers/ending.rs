@@ -21,7 +21,7 @@ use crate::{
 
 impl PairRow {
     /// Whether the pair ended with our own incarnation, or in a store that cannot run again without a new one.
-    pub(super) fn has_lost_our_incarnation(&self) -> bool {
+    pub(crate) fn has_lost_our_incarnation(&self) -> bool {
         self.left == u64::MAX
     }
 

@@ -183,7 +183,7 @@ impl VatStep<'_> {
         if self.is_queued(batch) {
             let code = self.vats[vat].row.code;
             let commits = self.breakage(target).is_none()
-                && self.doubt_clients_call(vat, call).is_none()
+                && self.doubt_queued_call(vat, call).is_none()
                 && self.crank(vat, code, call.cause(target), call.reply)?.is_ok();
             let most = &mut self.vats[vat].batch_items;
             *most = if commits {

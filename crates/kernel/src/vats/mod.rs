@@ -38,8 +38,8 @@ use crate::{
     peers::{PairRows, Peers},
     schedule::Stopwatch,
     state::{
-        Backing, Consequence, Decider, Group, ObjectId, PairId, PromiseId, ReplyTo, Report, VatId, VatRows,
-        VatTables, Work,
+        Backing, Consequence, Decider, Group, Listener, ObjectId, PairId, PromiseId, ReplyTo, Report, VatId,
+        VatRows, VatTables, Work,
     },
     step::{ReadOnly, step},
 };
@@ -198,6 +198,7 @@ impl VatStep<'_> {
     pub fn follow_up(&mut self, mail: FollowUp) {
         match mail {
             FollowUp::Listen(id, listener) => self.listen(id, listener),
+            FollowUp::Unlisten(id, Listener::Result(..)) if self.is_earlier_peers_call(id) => {}
             FollowUp::Unlisten(id, listener) => self.unlisten(id, listener),
             FollowUp::Sent(id, decider) => self.set_decider(id, decider),
             FollowUp::Unsent(id, error) => self.reject_later(id, *error),

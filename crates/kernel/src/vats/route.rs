@@ -138,7 +138,7 @@ impl VatStep<'_> {
                     continue; // It waited on itself, and has been reported as not run.
                 }
                 self.set_decider(result, Decider::Queued);
-                let error = self.doubt_waiting_call(result.0, id.into(), &call);
+                let error = self.doubt_call_behind(result, id, &call);
                 if let Some(error) = error.or_else(|| self.withdraw_if_due(id.into(), &call, row.expiry)) {
                     self.reject_later(result, error);
                     continue;

@@ -3,7 +3,8 @@
 //! A call in a backup may have gone anywhere, since the promise that it waits on may have settled in another way. So it
 //! is never said not to have run, and it leaves only for an incarnation that has confirmed the backup.
 //!
-//! Nor does a client's call that had yet to run do so in a new incarnation. It may have run in the lost history, and been undone there.
+//! In a new incarnation, no one has confirmed anything. A call that was behind a promise then goes nowhere, since it may have run
+//! at a peer. Nor does a client's or a peer's call run that had yet to: its caller may have had another answer.
 
 use vatkeep_abi::{Code, Effect, Moment, Rejection};
 
@@ -12,7 +13,7 @@ use crate::{
     graph::{Way, broken},
     mail::ToPairs,
     peers::{expired, is_loss},
-    state::{Call, PairId, PromiseId, ReplyTo, Report, Slot, VatId},
+    state::{Call, Decider, Listener, PairId, Pending, PromiseId, ReplyTo, Report, Slot, VatId},
 };
 
 /// Where a call is about to go, whether by reference or by name.
@@ -66,23 +67,50 @@ impl VatStep<'_> {
         }
     }
 
-    /// The rejection of a client's call, or batch, that is about to run at this vat, if a lost history may have run it.
+    /// The same for the call with this result, as it leaves the queue of `promise`.
+    pub(super) fn doubt_call_behind(
+        &mut self,
+        result: PromiseId,
+        promise: PromiseId,
+        call: &Call,
+    ) -> Option<Rejection> {
+        self.doubt_waiting_call(result.0, promise.into(), call)
+            .or_else(|| self.predates_incarnation(result).then(may_have_been_sent))
+    }
+
     #[inline]
-    pub(super) fn doubt_clients_call(&mut self, vat: VatId, call: &Call) -> Option<Rejection> {
+    fn predates_incarnation(&self, id: PromiseId) -> bool {
+        id.0 <= self.ids.last_at_boot && self.past.predates_incarnation(id.0)
+    }
+
+    /// Whether this is a peer's call that a vat had queued in an earlier incarnation. Its listener outlasts its pair, to say so.
+    pub(super) fn is_earlier_peers_call(&mut self, result: PromiseId) -> bool {
+        self.predates_incarnation(result)
+            && matches!(
+                self.graph.pending(result),
+                Some(Pending { decider: Decider::Queued, listener: Some(Listener::Result(pair, _)), .. })
+                    if self.peers[*pair].row.has_lost_our_incarnation()
+            )
+    }
+
+    /// The rejection of a call, or batch, that is about to run at this vat, if a lost history may have answered it.
+    #[inline]
+    pub(super) fn doubt_queued_call(&mut self, vat: VatId, call: &Call) -> Option<Rejection> {
         let ReplyTo::Promise(result) = call.reply else { return None };
-        if result.0 > self.ids.last_at_boot
-            || !self.past.predates_incarnation(result.0)
-            || self.routines.is_repeatable(self.vats[vat].row.root, &call.method)
-        {
+        if !self.predates_incarnation(result) {
             return None;
         }
-        let is_clients = match self.graph.pending(result)?.report.as_deref()? {
+        let is_clients = match self.graph.pending(result)?.report.as_deref() {
             // The empty key is the kernel's own.
-            Report::Client((_, key)) => !key.is_empty(),
-            report => matches!(report, Report::Batch { .. }),
+            Some(Report::Client((_, key))) => !key.is_empty(),
+            report => matches!(report, Some(Report::Batch { .. })),
+        };
+        let is_in_doubt = match is_clients {
+            true => !self.routines.is_repeatable(self.vats[vat].row.root, &call.method),
+            false => self.is_earlier_peers_call(result),
         };
         let text = "the call had yet to run in a backup, and a lost history may have run it";
-        is_clients.then(|| Rejection::new(Code::PeerRestarted { state_lost: true }, Effect::InDoubt, text))
+        is_in_doubt.then(|| Rejection::new(Code::PeerRestarted { state_lost: true }, Effect::InDoubt, text))
     }
 
     /// The rejection of a call that has expired, if it is about to leave this kernel.

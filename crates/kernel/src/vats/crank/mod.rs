@@ -194,7 +194,7 @@ impl VatStep<'_> {
         match *task {
             Task::Call { target, ref call } if call.items > 0 => self.try_batch(vat, target, call)?,
             Task::Call { target: expected, ref call } => {
-                if let Some(doubt) = self.doubt_clients_call(vat, call) {
+                if let Some(doubt) = self.doubt_queued_call(vat, call) {
                     self.end_stint(vat);
                     self.fail(call.reply, &call.method, doubt);
                     return Ok(());
