@@ -291,19 +291,35 @@ fn a_call_by_name_finds_the_grant_as_the_calls_before_it_have_left_it() {
 }
 
 #[test]
-#[should_panic = "the call waits"]
-fn known_issue_a_call_by_name_to_a_member_that_was_removed_waits() {
-    let (mut world, [a, b]) = World::of(1);
-    let desk = grant_new(&mut world, b);
-    call_desk(&mut world, a, b, desk, "before");
-    world.run_until_settled();
+fn a_member_that_was_removed_gets_no_new_call_by_name_but_those_that_finish_something_wait_for_it() {
+    for seed in 0..12 {
+        let mut setup =
+            Setup { cold_percent: seed % 2 * 30, cores: 1 + seed as usize % 3, ..Setup::default() };
+        // The oracle expects no refusal under the shipped limits.
+        setup.limits.peer_outbox_entries = 1000;
+        let (mut world, [a, b]) = World::with_setup(seed, setup);
+        let (desk, gate) = (grant_new(&mut world, b), open(&mut world, a, Some(DAY_S)));
+        call_desk(&mut world, a, b, desk, "before");
+        let finish = world.script(move |vat| {
+            let desk = vat.granted(b, "desk", desk);
+            vat.notify(desk, "finishing", &[], Task::Nothing);
+            Finish::DONE
+        });
+        let begin = world.script(move |vat| Finish::wait_for(&[vat.get(gate)], finish));
+        world.crank(a, move |vat| _ = vat.notify(vat.root, "begin", &[], begin));
+        world.run_until_quiet();
 
-    world.leave_off_roster(a.kernel, Some(b.kernel));
-    world.expect_missing_grant(desk);
-    let call = call_desk(&mut world, a, b, desk, "after");
-    world.run_for_ms(1000);
+        world.leave_off_roster(a.kernel, Some(b.kernel));
+        let new = call_desk(&mut world, a, b, desk, "new");
+        fulfil(&mut world, a, gate, None);
+        world.run_for_ms(1000);
+        assert_eq!(world.outcome(new), rejected(Code::OutboxFull, Effect::DidNotRun));
 
-    assert_eq!(world.outcome(call), rejected(Code::NoSuchObject, Effect::DidNotRun), "the call waits");
+        world.leave_off_roster(a.kernel, None);
+        call_desk(&mut world, a, b, desk, "after");
+        world.run_until_settled();
+        assert_eq!(world.deliveries(desk), ["before", "finishing", "after"]);
+    }
 }
 
 #[test]

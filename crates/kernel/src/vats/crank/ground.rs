@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use vatkeep_abi::{Code, Fault, Handle, Rejection};
+use vatkeep_abi::{Code, Effect, Fault, Handle, Rejection};
 
 use super::draft::{Change, Draft};
 use crate::{
     Limits,
     clock::Clock,
-    graph::Way,
+    graph::{Way, undeliverable},
     history::Names,
     policy::{Class, Cost, Queue},
     secrets::Dice,
@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// The outbox that a send will join, if any, or why it is refused.
-pub(super) type Room = Result<Option<PairId>, Code>;
+pub(super) type Room = Result<Option<PairId>, Rejection>;
 
 pub(super) trait Ground {
     /// Other vats' cranks may commit between this one's run and its own commit.
@@ -79,6 +79,19 @@ impl VatStep<'_> {
         let misses = self.waits.misses().count();
         read(self);
         if self.waits.misses().count() > misses { Err(Cold) } else { Ok(()) }
+    }
+
+    fn has_left(&self, id: PairId) -> bool {
+        let pair = &self.peers[id];
+        pair.link.is_none() && !self.past.is_member(pair.row.peer)
+    }
+
+    fn is_by_name(&mut self, draft: &mut Draft, target: Handle) -> Result<bool, Fault> {
+        Ok(match draft.entry(target)? {
+            (_, Change::Granted(_)) => true,
+            (_, Change::Result { .. }) => false,
+            &mut (slot, _) => self.stored_grant(slot).is_some(),
+        })
     }
 
     /// The bounded queue that a send to `target` would join.
@@ -231,15 +244,22 @@ impl Ground for VatStep<'_> {
         };
         let cost = Cost { load, in_outboxes: draft.queued_in_outboxes + one, overdrawn: load };
         let verdict = match queue {
-            Queue::Outbox(pair) if self.is_for_client(draft) && self.is_peer_swamped(pair) => {
-                Err(Code::OutboxFull)
+            // It may return, so the error is one to repeat, and what has begun waits for it.
+            Queue::Outbox(pair)
+                if !draft.finishing && self.has_left(pair) && self.is_by_name(draft, target)? =>
+            {
+                let text = "the target's kernel has left the roster, so its outbox takes nothing new";
+                Err(Rejection::new(Code::OutboxFull, Effect::DidNotRun, text))
             }
-            _ => self.policy().admit(class, queue, cost),
+            Queue::Outbox(pair) if self.is_for_client(draft) && self.is_peer_swamped(pair) => {
+                Err(undeliverable(Code::OutboxFull))
+            }
+            _ => self.policy().admit(class, queue, cost).map_err(undeliverable),
         };
-        if let Err(code) = verdict {
+        if let Err(error) = verdict {
             self.counters.sends_refused += 1;
-            draft.refusal = Some(code);
-            return Ok(Err(code));
+            draft.refusal = Some(error.code);
+            return Ok(Err(error));
         }
         draft.queued[place].1 = load;
         let Queue::Outbox(pair) = queue else { return Ok(Ok(None)) };

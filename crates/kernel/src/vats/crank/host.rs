@@ -17,7 +17,6 @@ use super::{
 };
 use crate::{
     clipped,
-    graph::undeliverable,
     state::{
         AlarmKind, Call, Cold, Decider, Granted, Kind, Message, ObjectId, Outcome, Pending, PromiseId,
         PromiseState, ReplyTo, Report, Slot, Tail, key_slot, promise_in,
@@ -147,7 +146,7 @@ impl<G: Ground> Crank<'_, G> {
     }
 
     /// Why a short send would be refused. It takes none of the room.
-    fn lack_of_room(&mut self, target: Handle) -> Result<Option<Code>, Fault> {
+    fn lack_of_room(&mut self, target: Handle) -> Result<Option<Rejection>, Fault> {
         let (queued, in_outboxes) = (self.draft.queued.clone(), self.draft.queued_in_outboxes);
         let room = self.ground.make_room(self.draft, target, 0)?;
         for (place, (_, load)) in self.draft.queued.iter_mut().enumerate() {
@@ -508,7 +507,7 @@ impl<G: Ground> Host for Crank<'_, G> {
                 self.draft.acts.push(Act::Send { target, call, report: None, expires_in_ms: None });
                 Change::Result { outbox }
             }
-            Err(code) => Change::Refused(Box::new(undeliverable(code))),
+            Err(error) => Change::Refused(Box::new(error)),
         };
         Ok(self.draft.add(result.into(), change))
     }
@@ -533,7 +532,7 @@ impl<G: Ground> Host for Crank<'_, G> {
 
     fn refusal_if_late(&mut self, target: Handle, span_ms: u64) -> Result<Option<Handle>, Fault> {
         let refusal = match self.ground.refuse_if_late(self.draft, target, span_ms)? {
-            None => self.lack_of_room(target)?.map(undeliverable),
+            None => self.lack_of_room(target)?,
             late => late,
         };
         let Some(refusal) = refusal else { return Ok(None) };
@@ -551,8 +550,8 @@ impl<G: Ground> Host for Crank<'_, G> {
         label: u64,
     ) -> Result<Option<Code>, Fault> {
         let call = self.new_call(target, method, args)?;
-        if let Err(code) = self.ground.make_room(self.draft, target, call.args.size_bytes())? {
-            return Ok(Some(code));
+        if let Err(error) = self.ground.make_room(self.draft, target, call.args.size_bytes())? {
+            return Ok(Some(error.code));
         }
         let (target, vat) = (self.draft.slot(target)?, self.draft.vat);
         let report = matches!(target, Slot::Promise(_)).then(|| Report::Sender {
