@@ -100,4 +100,4 @@ Earlier commits also passed `--tight`, `long`, four copies and the storm `compou
 ## Fresh seeds
 
 The final kernel ran 20,000 seeds with one copy and with three, and 2,000 with two and with four. Half were from 5,100,000,000, which form batches, and half from 6,100,000,000, which also space their groups.
-**Three failed.** With three copies, 5110006949 and 6110001673 have the message of W13, a call that was shed. With one, 6100004547 is F12. None was traced.
+**Three failed.** With three copies, 5110006949 and 6110001673 have the message of W13, a call that was shed. With one, 6100004547 is F12. They were traced later, to [restarts](bugs/restart-forgot-the-stalls.md) and [a forged name](bugs/forged-name-put-a-call-in-doubt.md).

@@ -18,7 +18,7 @@ use crate::{
     },
     room::Room,
     state::{
-        AllTables, Backing, COUNTS_KEY, Footprints, LoggedCounts, MAPS_TAG, META_KEY, Meta, TABLES,
+        AllTables, Backing, COUNTS_KEY, Footprints, LoggedCounts, MAPS_TAG, META_KEY, Meta, Strain, TABLES,
         all_tables, set_bits,
     },
     vats::VatStep,
@@ -157,6 +157,10 @@ impl Log {
         self.before_step_bytes = self.backing.written_bytes.get();
     }
 
+    pub fn written_bytes(&self) -> u64 {
+        self.backing.written_bytes.get()
+    }
+
     pub fn has_changes(&self) -> bool {
         self.backing.changed.get() != 0
     }
@@ -231,6 +235,11 @@ impl Log {
 
     pub fn checkpoints_are_behind(&self) -> bool {
         self.uncovered_bytes() >= BEHIND_EPOCHS * self.epoch_bytes()
+    }
+
+    /// When a checkpoint or a boot last found the kernel stalled.
+    pub fn stalled_at_us(&self) -> Option<u64> {
+        self.stalled_at_us
     }
 
     pub fn has_stalled_lately(&self, now_us: u64) -> bool {
@@ -427,16 +436,20 @@ impl Kernel {
         self.log.room.next_look_us()
     }
 
-    /// The growth is stored, or each restart would give it a new share of the room.
+    /// It is stored, or each restart would give growth a new share of the room, and let clients add to the queues.
     pub(crate) fn save_room(&mut self) {
-        if self.db.growth.get(&0).copied().unwrap_or_default() != self.log.room.growth {
-            self.db.growth.put(0, self.log.room.growth);
+        let has_stalled_lately = self.log.has_stalled_lately(self.clock.now.steady_us);
+        let strain = Strain { growth: self.log.room.growth, has_stalled_lately };
+        if self.db.strain.get(&0).copied().unwrap_or_default() != strain {
+            self.db.strain.put(0, strain);
         }
     }
 
     pub(crate) fn recall_room(&mut self) {
-        self.db.growth.keep_resident(&0);
-        self.log.room.growth = self.db.growth.get(&0).copied().unwrap_or_default();
+        self.db.strain.keep_resident(&0);
+        let strain = self.db.strain.get(&0).copied().unwrap_or_default();
+        self.log.room.growth = strain.growth;
+        self.log.stalled_at_us = strain.has_stalled_lately.then_some(self.clock.now.steady_us);
 
         self.with_vats(|vats| vats.recall_withheld());
         self.look_at_room();

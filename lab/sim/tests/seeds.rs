@@ -172,35 +172,37 @@ fn seeds_in_which_a_clients_call_passes_on_a_refusal_keep_every_promise() {
     }
 }
 
-/// Each has several cores, cold rows and tiny checkpoints. All but those in [`SHEDDING`] settle.
+/// Each has several cores, cold rows and tiny checkpoints, and has been late or shed a call at a quick vat.
 #[test]
 fn seeds_with_the_slowest_disk_settle_in_time() {
-    let seeds = [1273, 1459, 2575, 5425, 8413, 7_200_711, 11_000_491, 31_000_872].map(|seed| (seed, 3));
+    let seeds = [
+        1273,
+        1459,
+        1657,
+        2575,
+        5425,
+        8413,
+        7_200_711,
+        9_382_049,
+        11_000_491,
+        13_637_777,
+        31_000_872,
+        33_906_195,
+        45_525_433,
+        64_936_173,
+        84_231_189,
+        86_472_705,
+        97_927_387,
+        3_110_006_949,
+        4_110_001_673,
+    ];
     let run = |(seed, copies): (u64, usize)| {
         let seed = FIRST_SEED_WITH_CORES + seed;
         run_seeds(seed..seed + 1, copies, 1, 1).failures
     };
-    let failures = Vec::from_iter(seeds.into_iter().chain([(15_000_763, 4)]).flat_map(run));
-    let failed = Vec::from_iter(failures.iter().map(|(seed, _)| seed - FIRST_SEED_WITH_CORES));
+    let seeds = seeds.map(|seed| (seed, 3)).into_iter().chain([(15_000_763, 4)]);
 
-    assert_eq!(failed, SHEDDING, "{failures:?}");
-    assert!(failures.iter().all(|(_, why)| why.contains("was seen as Rejected(QueueFull, ")), "{failures:?}");
-}
-
-/// The expected failures among those seeds. Each ends in the known issue below.
-const SHEDDING: [u64; 1] = [1459];
-
-/// A change to the kernel moves this fault from seed to seed, so it tries several that have the slowest of every setting.
-#[test]
-#[should_panic = "was seen as Rejected(QueueFull, "]
-fn known_issue_a_seed_with_the_slowest_disk_sheds_a_call_at_a_quick_vat() {
-    let seeds = [
-        8413, 9_382_049, 13_637_777, 33_906_195, 45_525_433, 64_936_173, 84_231_189, 86_472_705, 97_927_387,
-        1657,
-    ];
-    for seed in seeds.map(|seed| FIRST_SEED_WITH_CORES + seed) {
-        assert_eq!(run_seeds(seed..seed + 1, 3, 1, 1).failures, []);
-    }
+    assert_eq!(Vec::from_iter(seeds.flat_map(run)), []);
 }
 
 #[test]
@@ -208,8 +210,9 @@ fn a_seed_in_which_an_import_loses_its_answer_leaves_no_url() {
     assert_eq!(run_seeds(2_700_001_295..2_700_001_296, 1, 1, 1).failures, []);
 }
 
+/// The rogue names an earlier incarnation of a member that a single copy has yet to meet, and that copy then restarts.
 #[test]
 #[should_panic = "was rejected as PeerRestarted"]
-fn known_issue_a_call_that_never_ran_is_in_doubt() {
+fn known_issue_a_forged_reference_puts_a_call_by_name_in_doubt_after_a_restart() {
     assert_eq!(run_seeds(6_100_004_547..6_100_004_548, 1, 1, 1).failures, []);
 }

@@ -110,6 +110,8 @@ pub(crate) const SENT_PER_TAKEN: u64 = 8;
 
 /// A vat sheds the calls that have waited this long.
 pub(crate) const SHED_US: u64 = 30_000_000;
+/// A crank that is charged no more than this, reads and host calls included, takes about as much of a checkpoint as a refusal.
+pub(crate) const LIGHT_TASK_BYTES: u64 = 2048;
 /// Past this wait, calls that have begun may overtake.
 pub(crate) const DELAYED_US: u64 = 500_000;
 /// A brief queue ends within these times: from now, and from when a backlog began to fill it.

@@ -352,7 +352,7 @@ tables! {
     /// One row, at 0.
     44 anchor: u8 => Anchor, ordered false;
     /// One row, at 0.
-    69 growth: u8 => Growth, ordered false;
+    69 strain: u8 => Strain, ordered false;
 }
 
 impl HistoryTables {

@@ -20,10 +20,11 @@ use super::{
     group_end::GroupEnd,
     overtaking::Overtaking,
     sent_method,
-    shedding::Shedding,
+    shedding::{Shedding, Taken},
     withheld::Withheld,
 };
 use crate::{
+    commit::Log,
     graph::{By, Way, undeliverable},
     policy::Class,
     schedule::{Source, Usual},
@@ -136,12 +137,20 @@ impl Vat {
     }
 
     /// A task has left the queue.
-    fn note_task(&mut self, now_us: u64) {
+    fn note_task(&mut self, task: &Task, now_us: u64, log: &Log, before_bytes: u64) {
         self.tasks_taken += 1;
-        let entries = self.queue().entries;
+        let (entries, is_slow) = (self.queue().entries, self.is_slow());
         match &mut self.shedding {
             _ if entries == 0 => self.shedding = None,
-            Some(shedding) => shedding.note_task(now_us, entries),
+            Some(shedding) => {
+                let calls = if let Task::Call { call, .. } = task { call.items.max(1) } else { 1 };
+                let bytes = log.written_bytes().saturating_sub(before_bytes + task.size_bytes());
+                let stalled_at_us = log.stalled_at_us().filter(|_| !is_slow);
+                shedding.note_task(
+                    Taken { at_us: now_us, written_bytes: bytes / u64::from(calls), stalled_at_us },
+                    entries,
+                )
+            }
             // Most queues come and go within a batch.
             None if self.row.first_task == self.row.next_task => {}
             None => self.shedding = Some(Shedding::new(now_us, entries)),
@@ -327,7 +336,7 @@ impl VatStep<'_> {
     #[inline]
     fn run_first_task(&mut self, id: VatId) -> Option<Task> {
         // Only memory changes until the task has run, so one that is put off leaves nothing to log.
-        let vat = &mut self.vats[id];
+        let (vat, before_bytes) = (&mut self.vats[id], self.log.written_bytes());
         let stored = (vat.row.first_task < vat.row.next_task).then_some((id, vat.row.first_task));
         let task = stored.map_or_else(|| vat.unstored.pop_front(), |key| self.db.tasks.get(&key).cloned());
         let task = task.expect("a vat's queue has no gaps");
@@ -336,7 +345,7 @@ impl VatStep<'_> {
         match &task {
             Task::Call { call, .. } if vat.is_swamped() && !vat.row.terminated => {
                 self.shed(id, call, undeliverable(Code::QueueFull));
-                self.vats[id].note_task(self.clock.now.steady_us);
+                self.vats[id].note_task(&task, self.clock.now.steady_us, self.log, before_bytes);
             }
             _ if let Err(obstacle) = self.try_task(id, &task) => {
                 self.park_at(id, &task, obstacle);
@@ -349,7 +358,7 @@ impl VatStep<'_> {
                 }
                 return None;
             }
-            _ => self.vats[id].note_task(self.clock.now.steady_us),
+            _ => self.vats[id].note_task(&task, self.clock.now.steady_us, self.log, before_bytes),
         }
         stored.and_then(|key| self.db.tasks.remove(&key));
         Some(task)

@@ -162,6 +162,68 @@ fn a_kernel_held_up_by_checkpoints_stores_no_long_queue_for_a_slow_vat() {
     assert!(most_queued < 400, "{most_queued} calls had been admitted and not run");
 }
 
+/// Each call has the vat queue twenty more. Returns the longest that the queue has been.
+fn most_queued_through_restarts(seed: u64) -> u64 {
+    let (mut world, [vat]) = held_up_by_checkpoints(seed);
+    let fan_out = world.script(|vat| {
+        (0..20).for_each(|_| _ = vat.notify(vat.root, "more", &[], Task::Nothing));
+        Finish::DONE
+    });
+    (world.setup.cold_percent, world.setup.checkpoint_us) = (50, 400_000);
+    let mut most = 0;
+    for round in 0..40 {
+        for _ in 0..50 {
+            let (_, request) = world.prepare_call(world.root(vat), &[], fan_out, true);
+            world.submit(vat.kernel, request, |_, _, _| {});
+        }
+        world.run_for_ms(1500);
+        most = most.max(world.status(vat.kernel).expect("it is running").queued);
+        if round > 0 {
+            world.kill(vat.kernel);
+            world.start(vat.kernel);
+        }
+    }
+    most
+}
+
+#[test]
+fn a_kernel_that_keeps_restarting_remembers_that_checkpoints_hold_it_up() {
+    let most = Vec::from_iter((1..=8).map(most_queued_through_restarts));
+    assert!(most.iter().all(|most| *most < 1000), "the queues grew to {most:?}");
+}
+
+/// One crank queues calls at a quick vat, which each store an object of so many bytes. Returns how many ran, and how long that took.
+fn drain_through_stalls(seed: u64, calls: usize, padding: u32) -> (usize, u64) {
+    // The oracle expects no quick vat to shed under the shipped limits.
+    let limits = Limits { checkpoint_bytes: 2000, vat_queue_entries: 99_000, ..Limits::default() };
+    let (mut world, [vat]) = World::with_setup(seed, Setup { trace: false, limits, ..Setup::default() });
+    let (object, since_ms) = (create(&mut world, vat), world.now_ms());
+    let store = world.script(move |vat| {
+        vat.padding = padding;
+        let new = vat.create(&[]);
+        vat.keep(new);
+        Finish::DONE
+    });
+    world.setup.checkpoint_us = 500_000;
+    world.crank(vat, move |vat| {
+        let object = vat.get(object);
+        (0..calls).for_each(|_| _ = vat.notify(object, "store", &[], store));
+    });
+    assert!(world.run_until(600_000, |world| world.status(vat.kernel).is_some_and(|it| it.queued == 0)));
+    (world.deliveries(object).len(), world.now_ms() - since_ms)
+}
+
+#[test]
+fn stalls_make_a_quick_vat_shed_only_calls_that_write_much_more_than_a_refusal() {
+    for seed in 1..=6 {
+        let ((light, light_ms), (heavy, _)) =
+            (drain_through_stalls(seed, 5000, 0), drain_through_stalls(seed, 400, 8000));
+
+        assert!(light == 5000 && light_ms > 35_000, "seed {seed}: {light} ran in {light_ms} ms");
+        assert!(heavy < 400, "seed {seed}: no heavy call was shed");
+    }
+}
+
 #[test]
 fn a_leader_makes_checkpoints_while_it_sends_one_to_a_copy() {
     call_during_a_refill(1);

@@ -1,8 +1,17 @@
-//! What is stored only while the disk is short of room.
+//! What is stored only while the disk is short of room, or of speed.
 
 use serde::{Deserialize, Serialize};
 
 use crate::state::{KeyHash, PairId, PromiseId, key_via};
+
+/// What the next boot would otherwise have to find out by taking on too much.
+#[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Strain {
+    pub growth: Growth,
+    /// Earlier releases' rows end before this.
+    #[serde(deserialize_with = "super::unless_ended")]
+    pub has_stalled_lately: bool,
+}
 
 /// What long values have added to the store since only the last of the room was left, less what has gone.
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Default, Serialize, Deserialize)]
