@@ -568,7 +568,9 @@ impl Core {
 
     /// See [`Config::is_preferred`].
     pub fn set_preferred(&mut self, is_preferred: bool) {
-        self.context.config.is_preferred = is_preferred;
+        if !std::mem::replace(&mut self.context.config.is_preferred, is_preferred) && is_preferred {
+            self.running.iter_mut().for_each(Running::note_preference);
+        }
     }
 
     /// Each copy that follows this one gets an [`Output::Errand`], unless the message is lost.

@@ -99,6 +99,11 @@ impl Times {
         self.0.iter().copied().min()
     }
 
+    /// The lesser of the last two.
+    pub fn latest_us(&self) -> Option<u64> {
+        self.0.iter().rev().take(2).copied().min()
+    }
+
     /// The mean without the worst few, so that a few stalls do not count and constant ones do. `None` at first.
     pub fn usual_us(&self) -> Option<u64> {
         let mut times = Vec::from_iter(self.0.iter().copied());

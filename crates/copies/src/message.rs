@@ -64,7 +64,7 @@ impl Envelope {
                 report.vouches,
                 report.stored_format,
                 aside,
-                (report.is_calm, report.expects_pulses),
+                (report.is_calm, report.expects_pulses, report.holds_trial),
                 report.clocks,
             )),
             Body::Raft(message) => encode(&(self, message.proof, end, aside)),
@@ -104,7 +104,7 @@ impl Envelope {
         }
         (envelope.may_wait, envelope.hearsay) = take(&mut rest);
         if let Body::Report(report) = &mut envelope.body {
-            (report.is_calm, report.expects_pulses) = take(&mut rest);
+            (report.is_calm, report.expects_pulses, report.holds_trial) = take(&mut rest);
             report.clocks = take(&mut rest);
         }
         Some(envelope)
@@ -267,6 +267,9 @@ pub(crate) struct Report {
     /// Its machine's, and the age of that reading.
     #[serde(skip)]
     pub clocks: Option<(Clocks, Age)>,
+    /// It leads, and wants every link measured at each tick.
+    #[serde(skip)]
+    pub holds_trial: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -22,11 +22,13 @@ mod lending;
 mod lineage;
 mod notices;
 mod pulsing;
+mod racing;
 mod reporting;
 mod reserve;
 mod screening;
 mod sparing;
 mod standing_by;
+mod trying;
 mod voting_out;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -137,6 +139,9 @@ pub(crate) struct Running {
     /// A round then ends so soon after this copy's own sync that overlapping the next would only make more rounds.
     has_near_follower: bool,
     health: health::Health,
+    race: racing::Race,
+    /// What is left of one that this copy holds. See `trying`.
+    trial_ticks: u64,
     traffic: pulsing::Traffic,
     idling: idling::Idling,
     calm: calm::Calm,
@@ -242,6 +247,8 @@ impl Running {
             commits: Commits::default(),
             has_near_follower: false,
             health: Default::default(),
+            race: Default::default(),
+            trial_ticks: 0,
             traffic: Default::default(),
             idling: Default::default(),
             calm: Default::default(),
@@ -319,6 +326,7 @@ impl Running {
     pub fn rest(&self, context: &Context) -> Rest {
         match self.has_joined() && self.is_watchful(context) {
             true if self.may_doze(context) => Rest::Dozing,
+            false if self.leads() && self.health.may_soon_hang() => Rest::Alert,
             false if !self.is_pulsing() => Rest::Asleep,
             false if self.may_nap(context) => Rest::Napping(self.pulse_due_at_beat(context)),
             _ => Rest::Alert,
@@ -349,7 +357,8 @@ impl Running {
     fn tick(&mut self, context: &mut Context) -> Result<()> {
         let is_idle = self.is_idle(context);
         let report_ticks = if is_idle { idling::REPORT_TICKS } else { REPORT_TICKS };
-        let is_due = self.is_pulsing() || self.has_busy_leader() || context.tick.is_multiple_of(report_ticks);
+        let is_measuring = self.is_pulsing() || self.has_busy_leader() || self.is_on_trial();
+        let is_due = is_measuring || context.tick.is_multiple_of(report_ticks);
         if self.are_all_calm() {
             self.report_among_followers(context);
         } else if is_due || !self.has_joined() || self.links.is_empty() {

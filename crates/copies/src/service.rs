@@ -3,10 +3,10 @@
 //! The lead must not go round. So a leader is judged by how it usually does and a rival by nearly its worst, a reason
 //! has to last, and a copy that was slow only while it led is not believed when it looks quick again.
 //!
-//! Crowded machines are slow in spells, each at its own time. So what a rival has lately been through itself is no quick
-//! reason to move.
+//! Crowded machines are slow in spells, each at its own time. So a leader may be slow for twice as long as a rival has
+//! lately been itself.
 
-use std::fmt;
+use std::{collections::VecDeque, fmt};
 
 use crate::Trouble;
 
@@ -14,11 +14,12 @@ use crate::Trouble;
 const FACTOR: u64 = 3;
 pub(crate) const MARGIN_US: u64 = 10_000;
 pub(crate) const MARGIN_PPM: u64 = 10_000;
+/// For how long a leader must be slower, at the least and at the most.
 const SLOWER_TICKS: u64 = 30;
-/// For how long a leader must be slower than rivals that have lately been as slow.
 const LASTING_TICKS: u64 = 600;
-/// A rival's worst is remembered for one or two spans of this length.
-const WORST_TICKS: u64 = 1200;
+/// A rival's worst is remembered for so many spans of this length.
+const SPANS: usize = 120;
+const SPAN_TICKS: u64 = 20;
 /// The wait for a preferred copy doubles each time that it has lately been given the lead, since it may fail again.
 const PREFERRED_TICKS: u64 = 200;
 /// When a former leader looks at its service again, and for how long it otherwise reports the old. That doubles too.
@@ -75,28 +76,42 @@ impl Service {
 /// The worst that another copy has lately reported of itself.
 #[derive(Default)]
 pub(crate) struct Worst {
-    span: u64,
-    /// Its service and its jitter, in this span and the one before.
-    spans: [(Service, u64); 2],
+    /// Its service and its jitter in each span, the latest first, and in all of them.
+    spans: VecDeque<(Service, u64)>,
+    overall: (Service, u64),
 }
 
 impl Worst {
     /// At each tick.
     pub fn add(&mut self, service: Service, jitter_us: u64, tick: u64) {
-        let span = tick / WORST_TICKS;
-        for _ in (std::mem::replace(&mut self.span, span)..span).take(2) {
-            self.spans = [Default::default(), self.spans[0]];
+        let worse = |one: (Service, u64), other: &(Service, u64)| {
+            (one.0.combine(other.0, u64::max), one.1.max(other.1))
+        };
+        if self.spans.is_empty() || tick.is_multiple_of(SPAN_TICKS) {
+            self.spans.truncate(SPANS - 1);
+            self.spans.push_front(Default::default());
+            self.overall = self.spans.iter().fold(Default::default(), worse);
         }
-        let (worst, worst_jitter_us) = self.spans[0];
-        self.spans[0] = (worst.combine(service, u64::max), worst_jitter_us.max(jitter_us));
+        self.spans[0] = worse((service, jitter_us), &self.spans[0]);
+        self.overall = worse((service, jitter_us), &self.overall);
     }
 
     pub fn service(&self) -> Service {
-        self.spans[0].0.combine(self.spans[1].0, u64::max)
+        self.overall.0
     }
 
     pub fn jitter_us(&self) -> u64 {
-        self.spans[0].1.max(self.spans[1].1)
+        self.overall.1
+    }
+
+    /// For how long on end it has been no far better than this.
+    pub fn longest_spell_ticks(&self, ours: Service) -> u64 {
+        let (mut spell, mut longest) = (0, 0);
+        for &(theirs, jitter_us) in &self.spans {
+            spell = if ours.shortfall(theirs, MARGIN_US + 2 * jitter_us).is_none() { spell + 1 } else { 0 };
+            longest = longest.max(spell);
+        }
+        longest * SPAN_TICKS
     }
 }
 
@@ -105,11 +120,11 @@ impl Worst {
 pub(crate) enum Reason {
     Sick(Trouble),
     Unwanted,
-    /// It `is_common` if that rival has lately been as slow.
+    /// That rival has lately been as slow itself for `spell_ticks` on end.
     Slower {
         shortfall: Service,
         theirs: Service,
-        is_common: bool,
+        spell_ticks: u64,
     },
     Preferred,
 }
@@ -164,7 +179,6 @@ impl Streak {
 pub(crate) struct Restraint {
     /// In how many more ticks than not each reason has held.
     slower_ticks: u64,
-    lasting_ticks: u64,
     preferred_ticks: u64,
     /// The shortfall for which it last handed over, and until when it owns to that.
     record: Option<(Service, u64)>,
@@ -173,16 +187,16 @@ pub(crate) struct Restraint {
 }
 
 impl Restraint {
-    /// At each tick. Returns whether the reason has lasted long enough.
-    pub fn weigh(&mut self, reason: Option<Reason>, tick: u64) -> bool {
+    /// At each tick. Returns whether the reason has lasted long enough, and still holds by the latest figures.
+    pub fn weigh(&mut self, reason: Option<Reason>, is_slower_now: bool, tick: u64) -> bool {
         let count =
             |ticks: &mut u64, holds| *ticks = if holds { *ticks + 1 } else { ticks.saturating_sub(1) };
-        count(&mut self.slower_ticks, matches!(reason, Some(Reason::Slower { is_common: false, .. })));
-        count(&mut self.lasting_ticks, matches!(reason, Some(Reason::Slower { .. })));
+        count(&mut self.slower_ticks, is_slower_now || matches!(reason, Some(Reason::Slower { .. })));
         count(&mut self.preferred_ticks, matches!(reason, Some(Reason::Preferred)));
         match reason {
-            Some(Reason::Slower { shortfall, .. })
-                if self.slower_ticks >= SLOWER_TICKS || self.lasting_ticks >= LASTING_TICKS =>
+            Some(Reason::Slower { shortfall, spell_ticks, .. })
+                if is_slower_now
+                    && self.slower_ticks >= LASTING_TICKS.min(SLOWER_TICKS + 2 * spell_ticks) =>
             {
                 self.record = Some((shortfall, tick + (RECORD_TICKS << self.slow_tenures.doublings(tick))));
                 self.slow_tenures.add(tick);
@@ -194,7 +208,7 @@ impl Restraint {
             }
             _ => return false,
         }
-        (self.slower_ticks, self.lasting_ticks, self.preferred_ticks) = (0, 0, 0);
+        (self.slower_ticks, self.preferred_ticks) = (0, 0);
         true
     }
 
@@ -209,9 +223,8 @@ impl Restraint {
         }
     }
 
-    /// Another copy has lately seemed far better.
-    pub fn is_weighing(&self) -> bool {
-        self.slower_ticks > 0
+    pub fn forget_record(&mut self) {
+        self.record = None;
     }
 
     /// What this copy tells the others.

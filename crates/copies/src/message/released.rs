@@ -50,6 +50,7 @@ fn report(trouble: Trouble) -> Body {
         is_calm: false,
         clocks: None,
         expects_pulses: false,
+        holds_trial: false,
     }))
 }
 

@@ -55,6 +55,7 @@ impl Running {
         let is_serving = self.tickets.is_some() && self.request.is_none() && !raft.has_pending_conf();
         raft.leader_id != INVALID_ID
             && self.has_joined()
+            && !self.is_on_trial()
             && members.learners.is_empty()
             && members.voters.iter().all(|copy| *copy == raft.id || is_sound(copy))
             && (!self.leads() || (is_serving && raft.prs().iter().all(is_replicating)))
@@ -79,7 +80,7 @@ impl Running {
         let margin_us = MARGIN_US + 2 * self.jitter.us;
         let is_poor =
             |link: &Link| link.delays.bad_us(tick) > margin_us || link.losses.bad_ppm(tick) > MARGIN_PPM;
-        self.calm.has_poor_link = self.restraint.is_weighing() || self.links.values().any(is_poor);
+        self.calm.has_poor_link = self.links.values().any(is_poor);
     }
 
     /// After every step, before its messages are sent.

@@ -13,10 +13,14 @@ use crate::{
     service::{MARGIN_PPM, MARGIN_US, Reason, Service},
 };
 
-/// How to read a link's record, at a tick.
-type Reading = (fn(&Delays, u64) -> u64, fn(&Losses, u64) -> u64);
-const USUAL: Reading = (Delays::usual_us, Losses::usual_ppm);
-const BAD: Reading = (Delays::bad_us, Losses::bad_ppm);
+/// How to read the times of syncs and round trips, and a link's record at a tick.
+type Reading = (fn(&Times) -> Option<u64>, fn(&Delays, u64) -> u64, fn(&Losses, u64) -> u64);
+const LATEST: Reading = (Times::latest_us, Delays::usual_us, Losses::usual_ppm);
+const USUAL: Reading = (Times::usual_us, Delays::usual_us, Losses::usual_ppm);
+const BAD: Reading = (Times::usual_us, Delays::bad_us, Losses::bad_ppm);
+
+/// A preferred copy that is passed over has a trial of so many ticks in each so many, since it may have become quicker.
+const RETRIAL_TICKS: (u64, u64) = (40, 400);
 
 impl Running {
     pub fn count_packets(&mut self, context: &Context, to: u64, packets: Packets) {
@@ -38,14 +42,14 @@ impl Running {
     }
 
     /// This copy's, to be set beside `rival`'s. The link to a third that is being filled, or loses packets, says nothing.
-    fn service(&self, context: &Context, rival: u64, (delay, loss): Reading) -> Option<Service> {
+    fn service(&self, context: &Context, rival: u64, (time, delay, loss): Reading) -> Option<Service> {
         let is_witness = |link: &Link| {
             link.is_sound(context.tick) && link.outlook().is_none_or(|it| it.loss_ppm <= MARGIN_PPM)
         };
         let thirds = self.reachable_voters(context).filter(|(copy, link)| *copy != rival && is_witness(link));
         Some(Service {
             distance_us: self.round_trip_us(context, Times::least_us)?,
-            commit_us: self.round_trip_us(context, Times::usual_us)? + context.syncs.usual_us().unwrap_or(0),
+            commit_us: self.round_trip_us(context, time)? + time(&context.syncs).unwrap_or(0),
             delay_us: thirds.map(|(_, link)| delay(&link.delays, context.tick)).max().unwrap_or(0),
             loss_ppm: self.site_loss_ppm(context, loss),
         })
@@ -102,6 +106,7 @@ impl Running {
             self.remember_worst(context.tick);
         }
         if let Some(reason) = self.inability(context).filter(|_| self.leads()) {
+            self.trial_ticks = 0;
             // If no copy can take over yet, the next beat tries again.
             if self.node.raft.lead_transferee.is_none()
                 && let Some(copy) = self.hand_over_now(context, None)
@@ -110,9 +115,15 @@ impl Running {
             }
         } else if is_tick {
             let rival = self.rival(context);
+            let is_slower_now =
+                self.sound_heirs(context).any(|copy| self.shortfall(context, copy, LATEST).is_some());
+            let needs_trial = is_slower_now
+                || matches!(rival, Some((_, Reason::Slower { .. })))
+                || self.may_retry_preferred(context);
+            self.hold_trial(context, needs_trial);
             let mut restraint = std::mem::take(&mut self.restraint);
             restraint.review(context.tick, || self.service(context, context.config.this, BAD));
-            if restraint.weigh(rival.map(|(_, reason)| reason), context.tick)
+            if restraint.weigh(rival.map(|(_, reason)| reason), is_slower_now, context.tick)
                 && let Some((copy, reason)) = rival
             {
                 context.note(format!("handing over to copy {copy}: {reason}"));
@@ -129,33 +140,65 @@ impl Running {
         self.trouble(context).map(Reason::Sick).or(is_unwanted.then_some(Reason::Unwanted))
     }
 
-    /// The best of the copies that should lead rather than this one, if this one is serving.
+    /// Those that could take over, if this copy is serving.
+    fn sound_heirs(&self, context: &Context) -> impl Iterator<Item = u64> {
+        let is_serving = self.tickets.is_some() && self.request.is_none();
+        self.heirs(context).filter(move |&copy| is_serving && self.answers_and_is_sound(context, copy))
+    }
+
+    fn may_retry_preferred(&self, context: &Context) -> bool {
+        let is_passed_over = |copy| self.links[&copy].is_preferred() && !self.would_keep_lead(context, copy);
+        context.tick % RETRIAL_TICKS.1 < RETRIAL_TICKS.0
+            && !self.is_preferred(context)
+            && self.sound_heirs(context).any(is_passed_over)
+    }
+
+    /// The best of the copies that should lead rather than this one.
     fn rival(&self, context: &Context) -> Option<(u64, Reason)> {
-        self.tickets.as_ref().filter(|_| self.request.is_none())?;
-        let sound = || self.heirs(context).filter(|&copy| self.answers_and_is_sound(context, copy));
-        let rivals = sound().filter_map(|copy| Some((copy, self.reason_for(context, copy)?)));
-        let urgency =
-            |reason| if let Reason::Slower { is_common, .. } = reason { Some(!is_common) } else { None };
+        let rivals =
+            self.sound_heirs(context).filter_map(|copy| Some((copy, self.reason_for(context, copy)?)));
+        let urgency = |reason| match reason {
+            Reason::Slower { spell_ticks, .. } => Some(Reverse(spell_ticks)),
+            _ => None,
+        };
         match rivals.max_by_key(|&(copy, reason)| (urgency(reason), self.merit(copy)))? {
             (_, reason @ Reason::Slower { .. }) => {
-                Some((sound().max_by_key(|&copy| self.merit(copy))?, reason))
+                Some((self.sound_heirs(context).max_by_key(|&copy| self.merit(copy))?, reason))
             }
             preferred => Some(preferred),
         }
     }
 
     fn reason_for(&self, context: &Context, copy: u64) -> Option<Reason> {
-        let (link, is_preferred) = (&self.links[&copy], self.is_preferred(context));
-        let margin_us = MARGIN_US + 2 * self.successors_jitter_us(context);
-        let (ours, theirs) = (self.service(context, copy, USUAL)?, link.offer()?);
-        let ours = ours.excused_if(is_preferred);
-        if let Some(shortfall) = ours.shortfall(theirs, margin_us) {
-            let is_common =
-                ours.shortfall(link.worst.service(), MARGIN_US + 2 * link.worst.jitter_us()).is_none();
-            return Some(Reason::Slower { shortfall, theirs, is_common });
+        let link = &self.links[&copy];
+        if let Some((ours, shortfall)) = self.shortfall(context, copy, USUAL) {
+            let spell_ticks = link.worst.longest_spell_ticks(ours);
+            return Some(Reason::Slower { shortfall, theirs: link.offer()?, spell_ticks });
         }
-        let ours = self.service(context, copy, BAD)?;
-        let would_keep_it = theirs.excused_if(true).shortfall(ours, margin_us).is_none();
-        (link.is_preferred() && !is_preferred && would_keep_it).then_some(Reason::Preferred)
+        let is_wanted = link.is_preferred() && !self.is_preferred(context);
+        (is_wanted && self.would_keep_lead(context, copy)).then_some(Reason::Preferred)
+    }
+
+    fn margin_us(&self, context: &Context) -> u64 {
+        MARGIN_US + 2 * self.successors_jitter_us(context)
+    }
+
+    /// This copy's service, and the figures in which that is far worse than the other's.
+    fn shortfall(&self, context: &Context, copy: u64, reading: Reading) -> Option<(Service, Service)> {
+        let ours = self.service(context, copy, reading)?.excused_if(self.is_preferred(context));
+        Some((ours, ours.shortfall(self.links[&copy].offer()?, self.margin_us(context))?))
+    }
+
+    /// For a preferred copy.
+    fn would_keep_lead(&self, context: &Context, copy: u64) -> bool {
+        let both = self.links[&copy].offer().zip(self.service(context, copy, BAD));
+        both.is_some_and(|(theirs, ours)| {
+            theirs.excused_if(true).shortfall(ours, self.margin_us(context)).is_none()
+        })
+    }
+
+    /// The operator has just named this copy, so how it did when it last led is no longer held against it.
+    pub fn note_preference(&mut self) {
+        self.restraint.forget_record();
     }
 }

@@ -60,6 +60,7 @@ impl Running {
         if self.node.raft.lead_transferee.is_none() {
             let chosen = self.successor(context, to, |copy| {
                 self.is_within(self.lag_ticks(context, copy), context, copy)
+                    && (to.is_some() || self.is_outpaced_by(context, copy))
             })?;
             self.node.transfer_leader(chosen);
         }

@@ -2,12 +2,12 @@
 //!
 //! A leader is judged beside the others, never alone: what holds up all three is no reason to hand over.
 
-use super::Running;
+use super::{Running, racing::Race};
 use crate::{
     Trouble,
     core::{BEATS_PER_TICK, Context},
-    internals::Internals,
     measures::Patience,
+    members::quorum,
 };
 
 /// A disk that finishes no sync for this long has hung. Two followers keep a kernel going meanwhile.
@@ -27,10 +27,11 @@ const PROBATION_TICKS: u64 = 40;
 
 #[derive(Default)]
 pub(super) struct Health {
-    /// Beats since the last sync in which this copy had entries to sync. A leader counts only those in which the
-    /// other two had already synced some.
+    /// Beats since the last sync in which this copy had entries to sync.
+    waited_beats: u64,
+    /// Those that count. For a leader that is its [lag](super::racing) behind enough others to commit without it.
     stalled_beats: u64,
-    /// Those in which any other had. One that is behind may be waiting for this very disk.
+    /// The same behind the quickest. One that is slower may be waiting for this very disk.
     outpaced_beats: u64,
     has_hung: bool,
     /// How far the background job has got, and for how long it has stood there.
@@ -54,11 +55,15 @@ impl Health {
         if beats < super::LEASE_TICKS as u64 * BEATS_PER_TICK {
             self.disk_patience.learn(beats);
         }
-        (self.has_hung, self.outpaced_beats) = (false, 0);
+        (self.has_hung, self.waited_beats, self.outpaced_beats) = (false, 0, 0);
     }
 
     pub fn is_watching_kernel(&self) -> bool {
         self.stuck_beats > 0
+    }
+
+    pub fn may_soon_hang(&self) -> bool {
+        self.stalled_beats.min(self.stuck_beats) > 0 && !self.has_hung
     }
 
     pub fn fade(&mut self, tick: u64) {
@@ -120,19 +125,66 @@ impl Running {
     }
 
     pub(super) fn count_stalls(&mut self, context: &Context, beats: u64) {
-        let forborne_beats = if self.leads() { self.forborne_beats(context) } else { 0 };
-        let least_hung_beats = self.least_hung_beats(context).max(forborne_beats);
-        let job = context.maintaining_since_us.map(|since_us| (since_us, self.store().progress()));
-        let owes_sync = self.wants_sync();
-        let (leads, health, raft) = (self.leads(), &mut self.health, &self.node.raft);
-        let is_behind = !leads || raft.raft_log.committed > raft.raft_log.persisted;
-        if is_behind && owes_sync {
+        self.watch_work(context, beats);
+        if self.wants_sync() {
             // The sync may have only just begun.
-            health.stalled_beats += if health.stalled_beats == 0 { 1 } else { beats };
+            self.health.waited_beats += if self.health.waited_beats == 0 { 1 } else { beats };
         }
-        if leads && raft.prs().iter().any(|(_, other)| other.matched > raft.raft_log.persisted) {
-            health.outpaced_beats += beats;
+        if self.leads() && (self.wants_sync() || self.health.is_watching_kernel()) {
+            return self.race_followers(context, beats);
         }
+        let (beats, health) = (self.health.waited_beats, &mut self.health);
+        (health.stalled_beats, health.outpaced_beats, self.race) = (beats, 0, Race::default());
+        health.has_hung |= beats >= HUNG_BEATS;
+    }
+
+    fn race_followers(&mut self, context: &Context, beats: u64) {
+        if self.health.waited_beats <= 1 && !self.health.is_watching_kernel() {
+            self.race = Race::default();
+        }
+        self.time_followers(context, beats);
+        let (forborne_beats, waited_beats) = (self.forborne_beats(context), self.health.waited_beats);
+        let (hung_beats, least_hung_beats) =
+            (HUNG_BEATS.max(forborne_beats), self.least_hung_beats(context).max(forborne_beats));
+        let enough = quorum(self.history.current.voters.len());
+        let lag = |followers| self.race.behind(followers, |race, copy| race.lag_behind(copy, waited_beats));
+        let proved_lag =
+            |followers| self.race.behind(followers, |race, copy| race.proved_lag_behind(copy, waited_beats));
+        let health = &mut self.health;
+        (health.stalled_beats, health.outpaced_beats) = (lag(enough), lag(1));
+        health.has_hung |=
+            proved_lag(1) >= hung_beats || proved_lag(enough).min(health.stuck_beats) >= least_hung_beats;
+
+        // A kernel that waits for a read writes nothing, so there would be no sync to compare.
+        if health.stuck_beats >= PROBE_BEATS && self.tickets.is_some() && !health.has_probed {
+            health.has_probed = true;
+            self.probe();
+        } else if !health.has_hung {
+            let (stuck_lag, lag) = (health.stalled_beats.min(health.stuck_beats), health.outpaced_beats);
+            self.probe_if_due(stuck_lag, least_hung_beats);
+            self.probe_if_due(lag, hung_beats);
+        }
+        self.await_followers();
+    }
+
+    /// Whether that copy has been spared what ails this leader. A kernel may be stuck only because every disk has stalled.
+    pub(super) fn is_outpaced_by(&self, context: &Context, copy: u64) -> bool {
+        let health = &self.health;
+        match self.trouble(context) {
+            Some(Trouble::Stuck) => {
+                self.race.lag_behind(copy, health.stuck_beats) >= self.most_stuck_beats(context)
+            }
+            Some(Trouble::Hung) if health.has_hung => {
+                self.race.lag_behind(copy, health.waited_beats) >= self.least_hung_beats(context)
+            }
+            _ => true,
+        }
+    }
+
+    /// Counts for how long the background job and the kernel have got no further.
+    fn watch_work(&mut self, context: &Context, beats: u64) {
+        let job = context.maintaining_since_us.map(|since_us| (since_us, self.store().progress()));
+        let health = &mut self.health;
         if job.is_some() && job == health.job.0 {
             health.job.1 += beats;
         } else {
@@ -147,14 +199,6 @@ impl Running {
             // A step that waited for the disk says nothing of how long a healthy one can be.
             health.kernel_patience.learn(if health.has_hung { 0 } else { before });
             health.has_probed = false;
-        }
-        let beats = health.stalled_beats.min(health.stuck_beats);
-        health.has_hung |= health.stalled_beats.max(health.outpaced_beats) >= HUNG_BEATS.max(forborne_beats)
-            || (leads && beats >= least_hung_beats);
-        // A kernel that waits for a read writes nothing, so there would be no sync to compare.
-        if health.stuck_beats >= PROBE_BEATS && self.tickets.is_some() && !health.has_probed {
-            health.has_probed = true;
-            self.node.propose_all([Vec::new()]);
         }
     }
 

@@ -25,6 +25,13 @@ pub(super) struct Traffic {
     pulsing_ticks: u32,
 }
 
+impl Traffic {
+    /// For one that the copies have made themselves.
+    pub fn overlook_entry(&mut self) {
+        self.last_index += 1;
+    }
+}
+
 impl Running {
     pub fn has_steady_traffic(&self) -> bool {
         self.traffic.is_steady

@@ -109,6 +109,7 @@ impl Running {
             is_calm: self.calm.told,
             expects_pulses: self.has_busy_leader(),
             clocks: super::freshness::own_clocks(context),
+            holds_trial: self.leads() && self.is_on_trial(),
         };
         self.send(context, copy, Body::Report(Box::new(report)));
         self.links.entry(copy).and_modify(|link| link.reported_at_tick = context.tick);

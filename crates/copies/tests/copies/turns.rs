@@ -1,6 +1,6 @@
 //! Machines that stall in turn move the lead a few times, and then no more.
 
-use crate::world::World;
+use crate::{random::each_seed, world::World};
 
 type Stall = fn(&mut World, u64);
 
@@ -66,9 +66,10 @@ fn a_disk_that_hangs_for_good_still_loses_the_lead_and_patience_fades() {
 }
 
 /// Each machine has spells of a few seconds, at times of its own, in which its disk and its messages are slow, and its
-/// kernel now and then waits for that disk, for less than the 0.5 s that count as a hang. Returns how many terms they cost.
+/// kernel now and then waits 200 ms for that disk. Returns how many terms they cost, less one for each time that
+/// such waits came in a row for longer than the 0.5 s that count as a hang.
 fn run_crowded(world: &mut World, seconds: u64) -> u64 {
-    let (term, mut slow_until_step, mut waits_in_a_row) = (world.status(1).term, [0; 3], 0);
+    let (mut term, mut slow_until_step, mut waits_in_a_row) = (world.status(1).term, [0; 3], 0);
     for step in 0..10 * seconds {
         for (copy, until_step) in (1..).zip(&mut slow_until_step) {
             if step >= *until_step + 40 && world.rng.u8(..40) == 0 {
@@ -79,9 +80,15 @@ fn run_crowded(world: &mut World, seconds: u64) -> u64 {
         }
         let leader = world.leader();
         let is_slow = leader > 0 && step < slow_until_step[leader as usize - 1];
-        let waits = is_slow && world.rng.u8(..20) == 0 && waits_in_a_row < 2;
+        let waits = is_slow && world.rng.u8(..20) == 0;
         waits_in_a_row = if waits { waits_in_a_row + 1 } else { 0 };
-        if waits { hang(world, leader, 200, true) } else { world.run_ms(100) }
+        let before = world.status(1).term;
+        if waits {
+            hang(world, leader, 200, true)
+        } else {
+            world.run_ms(100)
+        }
+        term += if waits_in_a_row > 2 { world.status(1).term - before } else { 0 };
     }
     world.heal();
     world.status(1).term - term
@@ -95,7 +102,7 @@ fn machines_that_are_slow_in_spells_keep_their_leader_but_not_one_that_is_dead_h
             |world, copy| (world.machine(copy).disk_hangs, world.machine(copy).kernel_hangs) = (true, true),
             1200,
         ),
-        (|world, copy| world.machine(copy).sync_us = 60_000, 35_000),
+        (|world, copy| world.machine(copy).sync_us = 60_000, 20_000),
     ];
     for (seed, (fault, most_ms)) in (0..9).zip(faults.repeat(3)) {
         let mut world = World::with_seed(seed);
@@ -109,20 +116,117 @@ fn machines_that_are_slow_in_spells_keep_their_leader_but_not_one_that_is_dead_h
 }
 
 #[test]
-#[should_panic(expected = "the lead moved")]
-fn known_issue_the_lead_moves_if_all_disks_stall_and_the_leaders_is_the_first() {
-    for head_start_ms in 1..30 {
-        let mut world = World::with_seed(head_start_ms);
+fn among_crowded_machines_a_wait_of_400_ms_keeps_the_lead_and_one_of_600_ms_moves_it() {
+    each_seed(8, |seed| {
+        let mut world = World::with_seed(seed);
+        // Each copy has a slow spell, which shows no leader to be at fault.
+        (1..=3).for_each(|copy| world.machine(copy).sync_us = 80_000);
+        world.run_ms(5000);
+        world.heal();
+        world.run_ms(3000);
+        let (ms, leader) = ([400, 600][seed as usize % 2], world.leader());
+        hang(&mut world, leader, ms, true);
         world.run_ms(1000);
-        let (leader, term) = (world.leader(), world.status(1).term);
-        world.machine(leader).disk_hangs = true;
-        world.run_ms(head_start_ms);
-        (1..=3).for_each(|copy| world.machine(copy).disk_hangs = true);
-        world.run_ms(2050 - head_start_ms);
-        (1..=3).for_each(|copy| world.machine(copy).disk_hangs = false);
-        world.run_ms(1000);
-        assert!(world.status(1).term == term, "the lead moved, {head_start_ms} ms: {:?}", world.notes);
+        assert_eq!(world.leader() == leader, ms == 400, "{ms} ms: {:?}", world.notes);
+    });
+}
+
+/// From none to a record at each step.
+fn run_at_pace(world: &mut World, gap_ms: u64, ms: u64) {
+    world.is_busy = true;
+    for _ in 0..ms / 2 {
+        world.reading = (world.now_us / 2000).is_multiple_of(gap_ms / 2);
+        world.run_ms(2);
     }
+}
+
+const GAPS_MS: [u64; 5] = [2, 10, 60, 500, 1000];
+
+#[test]
+fn no_stall_of_all_the_disks_moves_the_lead_whichever_is_the_first_to_stop_or_to_go_on() {
+    each_seed(300, |seed| {
+        let mut world = World::of(2 + seed % 3, seed);
+        let (gap_ms, stops_kernel) = (GAPS_MS[world.rng.usize(..5)], world.rng.bool());
+        run_at_pace(&mut world, gap_ms, 1000 + seed % 50 * 20);
+        let (leader, term, copies) = (world.leader(), world.status(1).term, world.wanted.clone());
+        // Less than it takes to call a disk hung.
+        let most_apart_ms = if stops_kernel { 18 } else { [30, 600][world.rng.usize(..2)] };
+        let stall_ms = [world.rng.u64(1950..2100), world.rng.u64(600..8000)][world.rng.usize(..2)];
+        let mut edge = |from_ms| from_ms + world.rng.u64(..most_apart_ms);
+        let stalls = Vec::from_iter(copies.iter().map(|&copy| (copy, edge(0)..edge(stall_ms))));
+        for ms in (0..stall_ms + 2000).step_by(2) {
+            for (copy, stall) in &stalls {
+                let machine = world.machine(*copy);
+                machine.disk_hangs = stall.contains(&ms);
+                machine.kernel_hangs = machine.disk_hangs && stops_kernel;
+            }
+            run_at_pace(&mut world, gap_ms, 2);
+        }
+        assert_eq!((world.leader(), world.status(1).term), (leader, term), "{stalls:?}: {:?}", world.notes);
+    });
+}
+
+type Slowing = fn(&mut World, u64);
+
+const SLOWINGS: [Slowing; 2] = [
+    |world, copy| world.machine(copy).sync_us = 100_000,
+    |world, copy| world.machine(copy).delay_us = 100_000,
+];
+
+#[test]
+fn at_any_pace_a_leader_that_alone_becomes_slow_goes_within_seconds_and_one_of_three_that_do_stays() {
+    each_seed(80, |seed| {
+        let mut world = World::with_seed(seed);
+        let (gap_ms, slow, is_alone) =
+            (GAPS_MS[seed as usize % 5], SLOWINGS[seed as usize % 2], seed % 4 < 2);
+        run_at_pace(&mut world, gap_ms, 5000 + 12 * seed);
+        let (leader, term) = (world.leader(), world.status(1).term);
+        (1..=3).filter(|&copy| copy == leader || !is_alone).for_each(|copy| slow(&mut world, copy));
+        run_at_pace(&mut world, gap_ms, if is_alone { 3500 + 2 * gap_ms } else { 20_000 });
+        assert_eq!(world.status(leader).term, term + u64::from(is_alone), "{:?}", world.notes);
+    });
+}
+
+#[test]
+fn a_slow_spell_that_has_ended_moves_no_lead_and_keeps_out_no_preferred_copy_though_the_kernel_is_idle() {
+    each_seed(24, |seed| {
+        let mut world = World::with_seed(seed);
+        let (leader, [preferred, _]) = (world.leader(), world.followers());
+        let (slow, ms) = if seed % 2 == 0 { (leader, 1200) } else { (preferred, 5000) };
+        SLOWINGS[0](&mut world, slow);
+        world.run_ms(ms);
+        (world.reading, world.machine(slow).sync_us) = (false, 2000);
+        world.run_ms(5000 + 700 * seed);
+        assert_eq!(world.leader(), leader, "{:?}", world.notes);
+        world.core(preferred).set_preferred(true);
+        assert!(world.run_until("it led", |world| world.leader() == preferred) < 35_000);
+    });
+}
+
+#[test]
+fn a_copy_that_was_slow_while_it_led_is_tried_again_as_soon_as_the_operator_prefers_it() {
+    let mut world = World::with_seed(1);
+    let slow = world.leader();
+    SLOWINGS[0](&mut world, slow);
+    world.run_until("another led", |world| ![0, slow].contains(&world.leader()));
+    world.heal();
+    world.core(slow).set_preferred(true);
+    assert!(world.run_until("it led", |world| world.leader() == slow) < 20_000);
+}
+
+#[test]
+fn one_short_spell_at_both_rivals_keeps_a_slow_leader_for_only_a_few_seconds_more() {
+    each_seed(6, |seed| {
+        let mut world = World::with_seed(seed);
+        (1..=3).for_each(|copy| world.machine(copy).sync_us = 60_000);
+        world.run_ms(1500);
+        world.heal();
+        world.run_ms(5000);
+        let slow = world.leader();
+        world.machine(slow).sync_us = 60_000;
+        let ms = world.run_until("another led", |world| ![0, slow].contains(&world.leader()));
+        assert!(ms < 12_000, "{ms} ms");
+    });
 }
 
 #[test]

@@ -170,24 +170,12 @@ fn a_wiped_disk_breaks_invariants_unless_the_workload_allows_for_it() {
     assert!(report["violations"].to_string().contains("with no disk lost"), "{report:#}");
 }
 
-/// Returns the folder of a sound run.
-fn stall_three_disks() -> TempDir {
-    let (dir, stall) = (TempDir::new().unwrap(), "copy = \"all\", sync_ms = 2000, for_s = 0.5");
-    assert_sound(&drill_in(dir.path(), &workload("copies = 3", &fault(1.0, "slow_disk", 0, stall))));
-    dir
-}
-
 #[test]
-fn three_disks_that_suddenly_stall_lose_nothing() {
-    stall_three_disks();
-}
-
-#[test]
-#[ignore = "W62: it fails in the runs in which the stall reaches the leader's disk first"]
 fn three_disks_that_suddenly_stall_cause_no_election() {
     // Its kernels inherit this. A leader that other tests keep from a core is rightly replaced.
     vatkeep_rig::run_ahead();
-    let dir = stall_three_disks();
+    let (dir, stall) = (TempDir::new().unwrap(), "copy = \"all\", sync_ms = 2000, for_s = 0.5");
+    assert_sound(&drill_in(dir.path(), &workload("copies = 3", &fault(1.0, "slow_disk", 0, stall))));
     for copy in 1..=3 {
         let log = fs::read_to_string(dir.path().join(format!("kernels/k0-{copy}/kernel.log"))).unwrap();
         assert_eq!(log.matches("leading in term").count(), usize::from(copy == 1), "{log}");
