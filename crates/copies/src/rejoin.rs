@@ -15,11 +15,13 @@
 //!
 //! Step 1 rests on the other disks. So an empty voter does not go on beside a second one, unless that has a pledge.
 //!
-//! With four voters, two others have all that this copy helped to do. So any two that have stores will do in step 1.
+//! Beyond that, a copy stands in for one that is not heard only by what its process remembers, and never by what a disk says.
+//!
+//! With four voters, two others have all that this copy helped to do. So any two that have joined will do in step 1.
 //!
 //! With two voters, the other has all of it, and any change of the voters too. So it alone will do, if the more recent of
-//! the two logs leaves those two, and one of them can vouch for its past: it has listened enough in this process, or it
-//! stopped cleanly. Two that have both crashed may both have gone back to before the third voted again, so they wait for it.
+//! the two logs leaves those two, and it [vouches](Rejoin::vouches_to). Two that have both restarted may both have gone
+//! back to before the third voted again, so they wait for it.
 
 use std::{
     cmp::Ordering,
@@ -34,8 +36,8 @@ use crate::{
     message::{Lineage, Pledge, Report},
 };
 
-/// A copy that can do without the last one waits this long for it, in case a second disk has gone back too.
-const LAST_COPY_TICKS: u64 = 60;
+/// One of four that has been heard, and is then silent for this long, has gone.
+const GONE_TICKS: u64 = 60;
 
 /// Raft's order of logs.
 pub(crate) fn recency(position: Position) -> (u64, u64) {
@@ -58,7 +60,6 @@ pub(crate) struct Rejoin {
     pledged: (u64, u64),
     /// See [`crate::forks`]. The longest log of that term may be one that cannot be elected, so it is no floor.
     pub forked_term: Option<u64>,
-    ticks: u64,
     /// The other voters, if listening found that there are three.
     other_three: BTreeSet<u64>,
 }
@@ -72,8 +73,6 @@ pub(crate) struct Own<'a> {
     pub pledge: Option<Pledge>,
     pub has_four_voters: bool,
     pub pairing: Pairing,
-    /// See [`Report::vouches`].
-    pub vouches: bool,
     /// Those of the members that may vote.
     pub voters: BTreeSet<u64>,
 }
@@ -107,7 +106,6 @@ impl Rejoin {
             heard: BTreeMap::new(),
             pledged: (0, 0),
             forked_term: None,
-            ticks: 0,
             other_three: BTreeSet::new(),
         }
     }
@@ -121,11 +119,14 @@ impl Rejoin {
             let before = self.heard.get(&from);
             let is_another = |before: &Heard| before.lineage.zip(lineage).is_some_and(|(was, is)| was != is);
             let before = before.filter(|before| self.phase != Phase::Listening || !is_another(before));
+            // What one of four said before it had joined is not what makes it a stand-in for the last.
+            let may_stand_in = report.outlook.is_some_and(|it| it.has_four_voters) && report.has_joined();
+            let lowest = before.filter(|before| before.latest.has_joined() || !may_stand_in);
             let heard = Heard {
                 latest: report.clone(),
                 lineage: lineage.or(before.and_then(|heard| heard.lineage)),
                 lowest_last: recency(report.last)
-                    .min(before.map_or((u64::MAX, 0), |heard| heard.lowest_last)),
+                    .min(lowest.map_or((u64::MAX, 0), |heard| heard.lowest_last)),
                 first_committed: before.map_or(recency(report.committed), |heard| heard.first_committed),
             };
             self.heard.insert(from, heard);
@@ -173,15 +174,18 @@ impl Rejoin {
         reports.filter(|report| report.last.index > 0)
     }
 
+    fn has_two_intact(&self, copies: &BTreeSet<u64>) -> bool {
+        self.holders(copies).filter(|report| report.is_intact()).count() >= 2
+    }
+
     fn has_two_sound_of_four(&self, own: &Own) -> bool {
-        self.four(own).is_some_and(|four| self.holders(four).filter(|report| report.joined).count() >= 2)
+        self.four(own).is_some_and(|four| self.has_two_intact(four))
     }
 
     fn has_heard_enough_of_four(&self, own: &Own) -> bool {
         let Some(four) = self.four(own) else { return false };
         let has_heard_all = four.iter().all(|copy| *copy == own.config.this || self.heard.contains_key(copy));
-        let has_waited = has_heard_all || self.ticks >= LAST_COPY_TICKS;
-        self.has_two_sound_of_four(own) || (has_waited && self.holders(four).count() >= 2)
+        self.has_two_intact(four) || (has_heard_all && self.holders(four).count() >= 2)
     }
 
     /// The other voter, if its report and this copy's log show between them that there is just one.
@@ -202,11 +206,7 @@ impl Rejoin {
     fn has_heard_enough_of_pair(&self, own: &Own) -> bool {
         self.partner(own).is_some_and(|(_, report)| {
             let is_kept = |pledge: Pledge| recency(own.last) >= recency(pledge.last);
-            let is_vouched_for = own.vouches
-                || report.vouches
-                || report.has_joined()
-                || report.vitals.own_pledge.is_some_and(is_kept);
-            report.is_intact() || (is_vouched_for && self.ticks >= LAST_COPY_TICKS)
+            report.is_intact() || report.vouches || report.vitals.own_pledge.is_some_and(is_kept)
         })
     }
 
@@ -222,10 +222,9 @@ impl Rejoin {
 
     /// One of four takes its floor from the other two if the third has gone, perhaps with entries that only it had.
     pub fn tick(&mut self, is_heard_within: impl Fn(u64, u64) -> bool) {
-        self.ticks += 1;
-        let present = self.other_three.iter().copied().filter(|&copy| is_heard_within(copy, LAST_COPY_TICKS));
+        let present = self.other_three.iter().copied().filter(|&copy| is_heard_within(copy, GONE_TICKS));
         let present = BTreeSet::from_iter(present);
-        if self.holders(&present).count() >= 2 {
+        if self.has_two_intact(&present) {
             self.heard
                 .iter_mut()
                 .filter(|(copy, _)| !present.contains(copy))
@@ -327,12 +326,23 @@ impl Rejoin {
         self.other_three.clear();
     }
 
+    fn floor_by(&self, heard: &Heard) -> (u64, u64) {
+        let (term, index) = heard.lowest_last;
+        (term, if self.forked_term == Some(term) { 0 } else { index }).max(heard.first_committed)
+    }
+
+    fn floor(&self) -> (u64, u64) {
+        self.heard.values().map(|heard| self.floor_by(heard)).fold(self.pledged, Ord::max)
+    }
+
     fn reaches_floor(&self, last: Position) -> bool {
-        let reported = self.heard.values().map(|heard| {
-            let (term, index) = heard.lowest_last;
-            (term, if self.forked_term == Some(term) { 0 } else { index }).max(heard.first_committed)
-        });
-        recency(last) >= reported.fold(self.pledged, Ord::max)
+        recency(last) >= self.floor()
+    }
+
+    /// It has listened enough, and knows of nothing that neither it nor that copy has.
+    pub fn vouches_to(&self, copy: u64, last: Position) -> bool {
+        let theirs = self.heard.get(&copy).map_or((0, 0), |heard| recency(heard.latest.last));
+        self.phase == Phase::Joined || (self.phase == Phase::CatchingUp && recency(last).max(theirs) >= self.floor())
     }
 
     pub fn may_vote_for(&self, last: Position) -> bool {

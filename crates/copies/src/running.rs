@@ -297,12 +297,6 @@ impl Running {
         is_own && [Stop::Unnoted, Stop::Pledged(*pledge)].contains(&self.saved.stop)
     }
 
-    /// See [`Report::vouches`].
-    fn vouches(&self) -> bool {
-        self.rejoin.phase != Phase::Listening
-            || matches!(self.saved.stop, Stop::Pledged(pledge) if self.bears_out(&pledge))
-    }
-
     pub fn may_erase(&self) -> bool {
         self.may_erase
     }

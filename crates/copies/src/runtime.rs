@@ -252,7 +252,7 @@ impl Inlet {
         let mut messages = messages.into_iter().peekable();
         messages.peek()?;
         let mut state = self.0.state.lock();
-        let State { core: Some(core), last_sync_time, is_readers_sync, relieve_at_us, addressed, .. } =
+        let State { core: Some(core), last_sync_time, is_readers_sync, addressed, .. } =
             &mut *state
         else {
             return None;
@@ -265,7 +265,7 @@ impl Inlet {
         }
         let is_free = !*is_readers_sync && *last_sync_time <= QUICK_SYNC;
         let sync = (is_free && !core.leads() && core.has_job(Lane::Sync)).then(|| {
-            (*is_readers_sync, *relieve_at_us) = (true, Some(self.0.now_us() + READER_PATIENCE_US));
+            *is_readers_sync = true;
             ReaderSync(Some(self.0.clone()))
         });
         self.0.release(state);
@@ -464,7 +464,9 @@ impl Shared {
         let mut state = self.state.lock();
         match state.core.as_mut().and_then(|core| core.take_job(Lane::Sync)) {
             Some(job) => {
-                drop(state);
+                // Only now does the owner know which thread is to be relieved.
+                state.relieve_at_us = Some(self.now_us() + READER_PATIENCE_US);
+                self.release(state);
                 self.run_sync(job, State::end_readers_sync);
             }
             None => {

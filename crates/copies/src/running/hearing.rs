@@ -290,7 +290,6 @@ impl Running {
             pledge: context.pledge,
             has_four_voters: self.history.has_four_voters(),
             pairing: self.history.pairing(),
-            vouches: self.vouches(),
             voters: self.history.possible_voters(),
         }
     }

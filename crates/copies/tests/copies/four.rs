@@ -190,7 +190,7 @@ fn no_copy_that_is_resumed_among_other_faults_loses_a_record_or_answers_a_stale_
 }
 
 #[test]
-fn beside_a_dead_machine_any_copies_crash_and_one_loses_its_disk_with_no_operator() {
+fn beside_a_dead_machine_copies_crash_in_turn_and_one_loses_its_disk_with_no_operator() {
     each_seed(60, |seed| {
         let mut world = World::of(4, seed);
         let mut copies = [1, 2, 3, 4];
@@ -211,17 +211,37 @@ fn beside_a_dead_machine_any_copies_crash_and_one_loses_its_disk_with_no_operato
             _ => {}
         }
         world.start(forgetful);
-        for _ in 0..4 {
+        for _ in 0..8 {
             world.confirm_more();
-            for &copy in &copies[1..] {
-                let ms = world.rng.u64(..60);
-                if world.rng.bool() {
-                    world.power_off(copy);
-                    world.start(copy);
-                    world.run_ms(ms);
-                }
-            }
+            let (copy, ms) = (copies[world.rng.usize(1..4)], world.rng.u64(..60));
+            world.power_off(copy);
+            world.run_ms(ms);
+            world.start(copy);
         }
+        world.confirm_more();
+        assert_all_agree(&mut world);
+    });
+}
+
+#[test]
+fn beside_a_dead_machine_copies_that_crash_together_wait_for_it_or_for_an_override_at_each() {
+    each_seed(16, |seed| {
+        let mut world = World::of(4, seed);
+        let mut copies = [1, 2, 3, 4];
+        world.rng.shuffle(&mut copies);
+        let (dead, crashed) = (copies[0], &copies[1..3 + seed as usize % 2]);
+        world.power_off(dead);
+        world.confirm_more();
+        crashed.iter().for_each(|&copy| world.power_off(copy));
+        world.run_ms(20);
+        crashed.iter().for_each(|&copy| world.start(copy));
+        world.assert_nothing_is_confirmed_for_ms(8000);
+        assert!(crashed.iter().all(|&copy| world.status(copy).waiting_for == [dead]));
+        match seed % 4 < 2 {
+            true => world.start(dead),
+            false => crashed.iter().for_each(|&copy| world.core(copy).join_without_the_others()),
+        }
+        assert!(world.confirm_more() <= 2000);
         assert_all_agree(&mut world);
     });
 }
@@ -255,17 +275,37 @@ fn two_emptied_copies_are_refilled_once_both_of_the_others_answer() {
 }
 
 #[test]
-#[should_panic(expected = "a stale or forgetful leader answered")]
-fn known_issue_two_old_disks_and_a_lagging_copy_lose_a_record_if_all_restart_and_the_fourth_is_late() {
-    let mut world = World::of(4, 3);
-    let (leader, [forgetful, lagging, holder]) = (world.leader(), world.all_followers());
-    let images = [leader, forgetful].map(|copy| (copy, world.machine(copy).disk.image()));
-    world.power_off(lagging);
-    world.run_ms(300);
-    world.power_off(holder);
-    images.into_iter().for_each(|(copy, image)| world.swap_disk(copy, image));
-    [leader, forgetful, lagging].into_iter().for_each(|copy| world.start(copy));
-    world.run_ms(8000);
+fn two_disks_that_go_back_again_and_again_lose_no_record_however_late_or_briefly_its_holder_answers() {
+    each_seed(100, |seed| {
+        let mut world = World::of(4, seed);
+        let mut copies = [1, 2, 3, 4];
+        world.rng.shuffle(&mut copies);
+        let [first, second, lagging, holder] = copies;
+        let images = [first, second].map(|copy| (copy, world.machine(copy).disk.image()));
+        world.isolate(lagging);
+        world.run_ms(1000);
+        world.confirm_more();
+        world.isolate(holder);
+        images.iter().for_each(|(copy, image)| world.swap_disk(*copy, image.image()));
+        copies[2..].iter().for_each(|&copy| _ = world.rng.bool().then(|| world.power_off(copy)));
+        world.run_ms(20);
+        for _ in 0..4 {
+            let (copy, image) = &images[world.rng.usize(..2)];
+            match world.rng.u8(..4) {
+                0 => world.swap_disk(*copy, image.image()),
+                1 => world.power_off(*copy),
+                _ => {}
+            }
+            (1..=4).for_each(|copy| _ = world.machine(copy).core.is_none().then(|| world.start(copy)));
+            let unreached = copies.into_iter().filter(|_| world.rng.bool());
+            world.cuts = unreached.flat_map(|copy| [(holder, copy), (copy, holder)]).collect();
+            let ms = [0, 10, 100][world.rng.usize(..3)];
+            world.run_ms(ms);
+            cut_off(&mut world, &[holder]);
+            world.run_ms(4500);
+        }
+        assert_all_agree(&mut world);
+    });
 }
 
 #[test]

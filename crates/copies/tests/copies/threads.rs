@@ -9,6 +9,7 @@ use crate::world::{Kernel, numbered};
 enum Mail {
     Message(u64, Bytes),
     Event(u64, Event),
+    Relief,
 }
 
 struct Postbox(mpsc::Sender<Mail>);
@@ -48,7 +49,9 @@ impl Post for Postbox {
 
     fn before_tick(&self, _: &Inlet) {}
 
-    fn relieve_reader(&self) {}
+    fn relieve_reader(&self) {
+        _ = self.0.send(Mail::Relief);
+    }
 }
 
 fn deliver(copy: &Option<Copies>, message: &[u8]) {
@@ -81,7 +84,7 @@ fn on_threads_copies_that_are_filled_in_a_hurry_have_every_row() {
     for mail in mail.iter().take_while(|_| !copies[1..].iter().flatten().all(is_filled)) {
         match mail {
             Mail::Message(to, bytes) => deliver(&copies[to as usize - 1], &bytes),
-            Mail::Event(..) => {}
+            _ => {}
         }
     }
     drop(copies);
@@ -89,6 +92,18 @@ fn on_threads_copies_that_are_filled_in_a_hurry_have_every_row() {
         let store = Store::open(Arc::new(disk.image()), Options::tiny()).unwrap();
         assert_eq!(Kernel::boot(0, &store).unwrap().history, [7; 2048]);
     }
+}
+
+#[test]
+fn on_threads_a_reader_is_not_relieved_before_its_sync_has_begun() {
+    let (copies, mail) = start(&[1, 2, 3].map(SimDisk::new));
+    let sync = mail.iter().find_map(|mail| match mail {
+        Mail::Message(to, bytes) => copies[to as usize - 1].as_ref()?.inlet().receive([&bytes[..]]),
+        _ => None,
+    });
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    assert!(!mail.try_iter().any(|mail| matches!(mail, Mail::Relief)));
+    sync.unwrap().run();
 }
 
 #[test]
@@ -109,7 +124,7 @@ fn on_threads_a_new_leader_has_all_that_the_stopped_one_confirmed() {
                 return assert_eq!(Kernel::boot(0, &tenure.store).unwrap().history, [7; 100]);
             }
             Mail::Event(copy, Event::Durable { ticket, .. }) if ticket == last_ticket => stopped = Some(copy),
-            Mail::Event(..) => {}
+            _ => {}
         }
         if let Some(leader) = stopped
             && copies.iter().flatten().all(|copy| copy.status().alarm.is_none())

@@ -74,7 +74,7 @@ fn two_voters_that_crash_together_wait_for_the_third_or_for_one_override() {
 }
 
 #[test]
-fn a_voter_that_has_stopped_cleanly_repairs_the_other_with_no_checkpoint_and_no_third() {
+fn a_voter_that_has_restarted_repairs_the_other_on_one_override_with_no_checkpoint_and_no_third() {
     each_seed(40, |seed| {
         let mut world = World::empty(seed, &[1, 2, 3]);
         (world.absent_ticks, world.kept_log_bytes) = (40, 1 << 20);
@@ -99,6 +99,11 @@ fn a_voter_that_has_stopped_cleanly_repairs_the_other_with_no_checkpoint_and_no_
         }
         world.stop(kept);
         [kept, lost].into_iter().for_each(|copy| world.start(copy));
+        world.run_ms(200);
+        // Its disk could be an image from that stop.
+        if !world.status(kept).waiting_for.is_empty() {
+            world.core(kept).join_without_the_others();
+        }
         world.confirm_more();
         world.heal();
     });
@@ -462,15 +467,35 @@ fn two_disks_from_the_time_of_two_voters_wait_for_the_third_copy() {
 }
 
 #[test]
-#[should_panic(expected = "two copies led in one term")]
-fn known_issue_a_disk_from_a_clean_stop_of_one_of_two_voters_and_an_empty_one_lose_a_record() {
-    let (mut world, [leader, partner, third]) = with_one_voted_out(1);
-    world.stop(leader);
-    let stopped = world.machine(leader).disk.image();
-    world.heal();
-    world.power_off(third);
-    world.swap_disk(leader, stopped);
-    world.swap_disk(partner, SimDisk::new(1));
-    [leader, partner].into_iter().for_each(|copy| world.start(copy));
-    world.run_ms(8000);
+fn no_disks_from_a_stop_of_two_voters_lose_a_record_however_late_or_briefly_the_third_answers() {
+    each_seed(60, |seed| {
+        let (mut world, [leader, partner, third]) = with_one_voted_out(seed);
+        let mut images = [leader, partner].map(|copy| {
+            if world.rng.u8(..4) > 0 { world.stop(copy) } else { world.power_off(copy) }
+            (copy, world.machine(copy).disk.image())
+        });
+        if let Some((_, image)) = images.get_mut(world.rng.usize(..4)) {
+            *image = SimDisk::new(seed);
+        }
+        heal(&mut world);
+        world.reading = false;
+        world.run_ms(1000);
+        world.isolate(third);
+        world.rng.bool().then(|| world.power_off(third));
+        images.iter().for_each(|(copy, image)| world.swap_disk(*copy, image.image()));
+        world.run_ms(20);
+        world.reading = true;
+        for _ in 0..3 {
+            (1..=3).for_each(|copy| _ = world.machine(copy).core.is_none().then(|| world.start(copy)));
+            let unreached = [leader, partner][world.rng.usize(..2)];
+            world.cuts = vec![(third, unreached), (unreached, third)];
+            let ms = [0, 10, 100][world.rng.usize(..3)];
+            world.run_ms(ms);
+            world.isolate(third);
+            world.run_ms(4500);
+            let crashed = [leader, partner][world.rng.usize(..2)];
+            world.power_off(crashed);
+        }
+        world.heal();
+    });
 }
