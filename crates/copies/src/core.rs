@@ -22,6 +22,8 @@ use crate::{
 pub(crate) const BEATS_PER_TICK: u64 = 4;
 pub(crate) const NAP_BEATS: u64 = 2;
 const RETRY_TICKS: u64 = 5;
+/// A copy that is so late has stalled.
+const STALL_TICKS: u64 = 4;
 /// For how long a copy that has stepped aside is passed over the first time. It doubles each time, up to a limit.
 const UNFIT_TICKS: u64 = 600;
 const MOST_UNFIT_DOUBLINGS: u32 = 6;
@@ -277,7 +279,11 @@ impl Core {
 
     /// Call it before each step. It times syncs and round trips.
     pub fn set_time(&mut self, now_us: u64) {
-        self.context.now_us = now_us;
+        let then_us = std::mem::replace(&mut self.context.now_us, now_us);
+        if now_us >= self.wake_at() + STALL_TICKS * self.context.config.tick_us {
+            let beats = now_us.saturating_sub(then_us) / self.context.beat_us();
+            self.running.iter_mut().for_each(|running| running.note_stall(beats));
+        }
         while self.spare_ticks > 0 && self.wake_at <= now_us {
             let in_hand = self.context.in_hand.take();
             self.running.iter_mut().for_each(Running::excuse_lateness);

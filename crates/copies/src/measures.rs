@@ -99,9 +99,11 @@ impl Times {
         self.0.iter().copied().min()
     }
 
-    /// The lesser of the last two.
+    /// The median of the last three.
     pub fn latest_us(&self) -> Option<u64> {
-        self.0.iter().rev().take(2).copied().min()
+        let mut times = Vec::from_iter(self.0.iter().rev().take(3).copied());
+        times.sort_unstable();
+        times.into_iter().nth_back(1)
     }
 
     /// The mean without the worst few, so that a few stalls do not count and constant ones do. `None` at first.

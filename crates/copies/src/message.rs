@@ -64,7 +64,7 @@ impl Envelope {
                 report.vouches,
                 report.stored_format,
                 aside,
-                (report.is_calm, report.expects_pulses, report.holds_trial),
+                (report.is_calm, report.expects_pulses, report.holds_trial, report.stall_beats),
                 report.clocks,
             )),
             Body::Raft(message) => encode(&(self, message.proof, end, aside)),
@@ -104,7 +104,7 @@ impl Envelope {
         }
         (envelope.may_wait, envelope.hearsay) = take(&mut rest);
         if let Body::Report(report) = &mut envelope.body {
-            (report.is_calm, report.expects_pulses, report.holds_trial) = take(&mut rest);
+            (report.is_calm, report.expects_pulses, report.holds_trial, report.stall_beats) = take(&mut rest);
             report.clocks = take(&mut rest);
         }
         Some(envelope)
@@ -270,6 +270,9 @@ pub(crate) struct Report {
     /// It leads, and wants every link measured at each tick.
     #[serde(skip)]
     pub holds_trial: bool,
+    /// The longest that it has lately been held up, in any role.
+    #[serde(skip)]
+    pub stall_beats: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

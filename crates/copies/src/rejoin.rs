@@ -342,7 +342,8 @@ impl Rejoin {
     /// It has listened enough, and knows of nothing that neither it nor that copy has.
     pub fn vouches_to(&self, copy: u64, last: Position) -> bool {
         let theirs = self.heard.get(&copy).map_or((0, 0), |heard| recency(heard.latest.last));
-        self.phase == Phase::Joined || (self.phase == Phase::CatchingUp && recency(last).max(theirs) >= self.floor())
+        self.phase == Phase::Joined
+            || (self.phase == Phase::CatchingUp && recency(last).max(theirs) >= self.floor())
     }
 
     pub fn may_vote_for(&self, last: Position) -> bool {

@@ -376,15 +376,23 @@ impl Running {
         self.receiving.tick(&store, term);
         context.refusal.review(context.tick, || store.free_disk_bytes());
         if self.leads() {
-            let writing = self.sending.keys().copied().filter(|&copy| self.may_be_writing(context, copy));
-            Vec::from_iter(writing).into_iter().for_each(|copy| self.node.count_as_active(copy));
+            let longer_lease = self.longer_lease_beats();
+            let is_excused = |&(&copy, link): &(&u64, &Link)| {
+                self.may_be_writing(context, copy)
+                    || longer_lease
+                        .is_some_and(|beats| link.heard_within(beats / BEATS_PER_TICK, context.tick))
+            };
+            let excused = Vec::from_iter(self.links.iter().filter(is_excused).map(|(&copy, _)| copy));
+            excused.into_iter().for_each(|copy| self.node.count_as_active(copy));
             if !is_idle && !self.is_at_ease() {
                 self.node.tick();
             } else if !self.is_pulsing() && context.tick.is_multiple_of(self.heartbeat_ticks(context)) {
                 self.node.ping();
             }
             // Raft's own check can take twice as long, and followers that still hear this copy wait for it.
-            if self.leads() && self.unheard_beats(context) >= LEASE_TICKS as u64 * BEATS_PER_TICK {
+            if self.leads()
+                && self.unheard_beats(context) >= longer_lease.unwrap_or(LEASE_TICKS as u64 * BEATS_PER_TICK)
+            {
                 self.node.step_down();
             }
             if self.leads() { self.tick_as_leader(context) } else { self.report_to_all(context) }

@@ -252,9 +252,7 @@ impl Inlet {
         let mut messages = messages.into_iter().peekable();
         messages.peek()?;
         let mut state = self.0.state.lock();
-        let State { core: Some(core), last_sync_time, is_readers_sync, addressed, .. } =
-            &mut *state
-        else {
+        let State { core: Some(core), last_sync_time, is_readers_sync, addressed, .. } = &mut *state else {
             return None;
         };
         for message in messages {

@@ -51,6 +51,7 @@ fn report(trouble: Trouble) -> Body {
         clocks: None,
         expects_pulses: false,
         holds_trial: false,
+        stall_beats: 0,
     }))
 }
 

@@ -29,7 +29,7 @@ const MOST_PROMISED_BEATS: u64 = 7 * BEATS_PER_TICK;
 const STALL_PER_JITTER: u64 = 10;
 /// A follower that has no jitter wakes for one tick in so many, to find that out.
 const MEASURED_TICKS: u64 = 4;
-/// The patience for any other leader, and the most for any.
+/// The patience for any other leader, and the most for any unless the [lease](super::forbearing) is longer.
 const MOST_BEATS: u64 = LEASE_TICKS as u64 * BEATS_PER_TICK;
 /// A pre-vote changes nothing, so it is repeated: at each beat at first, and then this often.
 const RETRY_BEATS: u64 = 2 * BEATS_PER_TICK;
@@ -127,7 +127,8 @@ impl Running {
             shared.beats(least_beats).max(self.forborne_beats(context)).min(MOST_PROMISED_BEATS);
         let beats = learnt_beats.max(self.commonly_forborne_beats(context))
             + round_trip_us.unwrap_or(0) / context.beat_us();
-        if self.watch.pulse.is_promised { beats.min(MOST_BEATS) } else { MOST_BEATS }
+        let usual_beats = if self.watch.pulse.is_promised { beats.min(MOST_BEATS) } else { MOST_BEATS };
+        self.longer_lease_beats().unwrap_or(usual_beats)
     }
 
     pub(super) fn fade_suspicion(&mut self, context: &Context) {

@@ -3,8 +3,10 @@
 //! Machines that are equally slow stall at different moments, and moving the lead at each stall gains nothing. So once a
 //! leader that was replaced proves well, every copy waits for twice as long as it had stalled. Each copy reports only
 //! what it has seen itself, and that fades, so no two keep each other's patience up.
+//!
+//! A silence outlasts the usual lease only where every copy that could take over has lately stalled for as long.
 
-use super::Running;
+use super::{LEASE_TICKS, Running};
 use crate::{
     core::{BEATS_PER_TICK, Context},
     link::Link,
@@ -14,11 +16,17 @@ use crate::{
 
 /// No hang is waited out for longer.
 const MOST_BEATS: u64 = 120 * BEATS_PER_TICK;
+/// Nor any silence, which may be a dead machine's.
+const MOST_SILENT_BEATS: u64 = 40 * BEATS_PER_TICK;
+/// The lease is twice those stalls, less this. So stalls that the usual lease outlasts with room to spare add nothing.
+const SPARE_BEATS: u64 = 6 * BEATS_PER_TICK;
 
 #[derive(Default)]
 pub(super) struct Forbearance {
     of_leaders: Patience,
     of_follower: Patience,
+    /// This copy's own stalls in any role, if they were short enough to wait out.
+    pub of_self: Patience,
     /// As of the last beat. A leader may be deposed before it finds that it has stalled.
     led: bool,
 }
@@ -41,6 +49,7 @@ impl Forbearance {
     pub fn fade(&mut self, tick: u64) {
         self.of_leaders.fade(tick);
         self.of_follower.fade(tick);
+        self.of_self.fade(tick);
     }
 
     pub fn seen(&self) -> Stalls {
@@ -62,7 +71,24 @@ impl Running {
         self.shared_patience(context, |stalls| stalls.leader_beats)
     }
 
-    /// The part of that for which followers are apt to stall too.
+    /// This copy is far later than it meant to be, and has done nothing for so long.
+    pub fn note_stall(&mut self, beats: u64) {
+        if beats < MOST_SILENT_BEATS {
+            self.forbearance.of_self.learn(beats);
+        }
+    }
+
+    /// For how long a leader and its followers go without word of each other, if that is longer than usual.
+    pub(super) fn longer_lease_beats(&self) -> Option<u64> {
+        let heirs = self.followers().filter(|(copy, _)| **copy != self.node.raft.leader_id);
+        let theirs = heirs.map(|(_, link)| link.report.as_ref().map_or(0, |report| report.stall_beats));
+        let stall_beats =
+            theirs.chain((!self.leads()).then_some(self.forbearance.of_self.longest_beats)).min()?;
+        let beats = Patience { longest_beats: stall_beats }.beats(0).saturating_sub(SPARE_BEATS);
+        (beats > LEASE_TICKS as u64 * BEATS_PER_TICK).then_some(beats.min(MOST_SILENT_BEATS))
+    }
+
+    /// The part of [`Self::forborne_beats`] for which followers are apt to stall too.
     pub(super) fn commonly_forborne_beats(&self, context: &Context) -> u64 {
         self.forborne_beats(context).min(self.shared_patience(context, |stalls| stalls.follower_beats))
     }

@@ -110,6 +110,7 @@ impl Running {
             expects_pulses: self.has_busy_leader(),
             clocks: super::freshness::own_clocks(context),
             holds_trial: self.leads() && self.is_on_trial(),
+            stall_beats: self.forbearance.of_self.longest_beats,
         };
         self.send(context, copy, Body::Report(Box::new(report)));
         self.links.entry(copy).and_modify(|link| link.reported_at_tick = context.tick);

@@ -46,6 +46,7 @@ impl Running {
         entries: &[Entry],
     ) -> bool {
         let is_reserve = is_routine && self.reserve(context) == Some(copy);
+        let is_quiet = entries.is_empty() && self.is_quiet(context);
         let (Some(link), Some(progress)) = (self.links.get_mut(&copy), self.node.raft.prs().get(copy)) else {
             return false;
         };
@@ -53,7 +54,9 @@ impl Running {
         let leeway = &mut link.leeway;
         leeway.rounds += entries.len() as u64;
         leeway.bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        // An idle leader asks so seldom that one late answer, from the only follower that is left, would end its lease.
         let may_wait = is_reserve
+            && !is_quiet
             && context.tick < leeway.asked_at_tick + MOST_TICKS
             && leeway.rounds < MOST_ROUNDS
             && leeway.bytes < MOST_BYTES;

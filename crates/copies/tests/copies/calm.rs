@@ -129,6 +129,57 @@ fn a_resumed_copy_is_found_out_by_one_that_has_since_heard_only_from_the_third()
 }
 
 #[test]
+fn at_any_pace_a_resumed_copy_loses_nothing_if_the_third_was_in_touch_for_a_second_after_its_snapshot() {
+    each_seed(90, |seed| {
+        let gap_ms = [4, 24, 80, 300, 3000][seed as usize % 5];
+        let make = || {
+            let (mut world, copies) = calm_world(seed, gap_ms.min(300));
+            write_lone_records(&mut world, 1, gap_ms + 6 * seed);
+            (world, copies)
+        };
+        let (mut world, mut copies) = make();
+        world.rng.shuffle(&mut copies);
+        let [resumed, dead, third] = copies;
+        write_lone_records(&mut world, 1000 / gap_ms, gap_ms);
+        world.run_ms(1000 % gap_ms);
+        world.isolate(third);
+        world.reading = true;
+        world.confirm_more();
+        world.power_off(dead);
+        world.run_ms(20);
+        world.resume(resumed, make().0);
+        (world.cuts, world.is_busy) = (Vec::new(), false);
+        world.run_ms(3000);
+        world.heal();
+    });
+}
+
+#[test]
+fn among_two_or_four_calm_copies_a_resumed_one_loses_nothing_beside_any_that_dies_or_lags() {
+    each_seed(120, |seed| {
+        let (copies, gap_ms) = (2 + seed % 2 * 2, [16, 80, 300, 3000][seed as usize / 2 % 4]);
+        let make = || {
+            let mut world = World::of(copies, seed);
+            write_lone_records(&mut world, 1 + 2000 / gap_ms, gap_ms);
+            world
+        };
+        let mut world = make();
+        let [resumed, dead, lagging] = [(); 3].map(|()| world.rng.u64(1..=copies));
+        if copies == 4 {
+            world.isolate(lagging);
+        }
+        let records = world.rng.u64(1..6);
+        write_lone_records(&mut world, records, gap_ms.min(300));
+        world.power_off(dead);
+        world.run_ms(20);
+        world.resume(resumed, make());
+        (world.cuts, world.reading, world.is_busy) = (Vec::new(), true, false);
+        world.run_ms(2000);
+        world.heal();
+    });
+}
+
+#[test]
 fn records_that_come_often_enough_take_the_place_of_pulses() {
     let (mut world, _) = calm_world(0, 12);
     let before = (world.packets_sent, world.wakings);

@@ -171,6 +171,10 @@ fn the_copied_files_of_a_machine_that_is_refused_do_not_make_a_refill_a_backup()
         }
         world.start(2);
         world.run_ms(10_000);
+        if copies == 3 {
+            // Neither of the two voters has stayed up.
+            world.core(1).join_without_the_others();
+        }
         world.confirm_more();
         lead_at(&mut world, 2);
         assert!(!world.told_copied.contains(&true), "{:?}", world.told_copied);

@@ -1,5 +1,6 @@
 //! Four copies, which outlast two faults.
 
+use vatkeep_copies::Role;
 use vatkeep_store::SimDisk;
 
 use crate::{random::each_seed, world::World};
@@ -126,6 +127,8 @@ fn the_confirmed_branch_of_a_fork_wins_though_the_other_is_longer() {
             world.start(copy);
         }
         world.cuts.clear();
+        world.run_ms(200);
+        (2..=4).filter(|_| seed >= 8).for_each(|copy| world.core(copy).join_without_the_others());
         world.confirm_more();
         assert_all_agree(&mut world);
     }
@@ -213,6 +216,9 @@ fn beside_a_dead_machine_copies_crash_in_turn_and_one_loses_its_disk_with_no_ope
         world.start(forgetful);
         for _ in 0..8 {
             world.confirm_more();
+            world.run_until("it had rejoined", |world| {
+                (1..=4).all(|it| world.status(it).role != Role::Rejoining)
+            });
             let (copy, ms) = (copies[world.rng.usize(1..4)], world.rng.u64(..60));
             world.power_off(copy);
             world.run_ms(ms);

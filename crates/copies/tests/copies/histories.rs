@@ -263,8 +263,6 @@ fn a_copy_that_may_be_behind_does_not_vouch_for_two_whose_files_were_put_back() 
         world.told_copied.clear();
         world.heal();
         assert_eq!(world.told_copied, [true], "seed {seed}");
-        // A real kernel writes as it boots. This one may only have read so far.
-        world.confirm_more();
         world.kill(world.leader());
         world.heal();
         assert_eq!(world.told_copied, [true, false], "seed {seed}");

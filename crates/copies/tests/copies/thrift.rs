@@ -120,10 +120,9 @@ fn idle_copies_wake_and_speak_a_few_times_a_second() {
     assert_eq!(world.notes, [""; 0]);
 }
 
-#[test]
-fn an_idle_leader_that_is_dead_cut_off_or_deaf_is_replaced_as_soon_as_ever() {
-    for seed in 0..36 {
-        let mut world = idle_world(seed);
+fn assert_replaces_dead_cut_off_and_deaf_leaders(make: fn(u64) -> World, seeds: u64, most_ms: u64) {
+    for seed in 0..seeds {
+        let mut world = make(seed);
         let (old, followers) = (world.leader(), world.followers());
         match seed % 3 {
             0 => world.power_off(old),
@@ -131,7 +130,25 @@ fn an_idle_leader_that_is_dead_cut_off_or_deaf_is_replaced_as_soon_as_ever() {
             _ => world.cuts.extend(followers.map(|copy| (copy, old))),
         }
         let ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
-        assert!(ms <= 630, "seed {seed}: {ms} ms");
+        assert!(ms <= most_ms, "seed {seed}: {ms} ms");
+    }
+}
+
+#[test]
+fn an_idle_leader_that_is_dead_cut_off_or_deaf_is_replaced_as_soon_as_ever() {
+    assert_replaces_dead_cut_off_and_deaf_leaders(idle_world, 36, 630);
+}
+
+#[test]
+fn an_idle_leader_outlasts_either_follower_though_the_other_then_answers_late() {
+    for seed in 0..50 {
+        let mut world = idle_world(seed);
+        let (term, mut followers) = (world.status(1).term, world.followers());
+        followers.rotate_left(seed as usize % 2);
+        world.power_off(followers[0]);
+        world.machine(followers[1]).delay_us = 100_000;
+        world.run_ms(3000);
+        assert_eq!(world.status(followers[1]).term, term, "seed {seed}");
     }
 }
 
@@ -187,15 +204,5 @@ fn copies_under_light_traffic_wake_and_speak_less_than_at_every_beat() {
 
 #[test]
 fn a_leader_of_light_traffic_that_is_dead_cut_off_or_deaf_is_replaced_as_soon_as_a_busy_one() {
-    for seed in 0..75 {
-        let mut world = light_world(seed);
-        let (old, followers) = (world.leader(), world.followers());
-        match seed % 3 {
-            0 => world.power_off(old),
-            1 => world.isolate(old),
-            _ => world.cuts.extend(followers.map(|copy| (copy, old))),
-        }
-        let ms = world.run_until("another led", |world| ![0, old].contains(&world.leader()));
-        assert!(ms <= 94, "seed {seed}: {ms} ms");
-    }
+    assert_replaces_dead_cut_off_and_deaf_leaders(light_world, 75, 94);
 }

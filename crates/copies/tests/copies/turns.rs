@@ -81,6 +81,7 @@ fn run_crowded(world: &mut World, seconds: u64) -> u64 {
         let leader = world.leader();
         let is_slow = leader > 0 && step < slow_until_step[leader as usize - 1];
         let waits = is_slow && world.rng.u8(..20) == 0;
+        let has_hung = waits_in_a_row + u8::from(waits) > 2;
         waits_in_a_row = if waits { waits_in_a_row + 1 } else { 0 };
         let before = world.status(1).term;
         if waits {
@@ -88,7 +89,7 @@ fn run_crowded(world: &mut World, seconds: u64) -> u64 {
         } else {
             world.run_ms(100)
         }
-        term += if waits_in_a_row > 2 { world.status(1).term - before } else { 0 };
+        term += if has_hung { world.status(1).term - before } else { 0 };
     }
     world.heal();
     world.status(1).term - term
@@ -229,10 +230,51 @@ fn one_short_spell_at_both_rivals_keeps_a_slow_leader_for_only_a_few_seconds_mor
     });
 }
 
+/// Returns the terms that the first three rounds cost, and the next ten.
+fn pause_in_turn(world: &mut World, gap_ms: u64, ms: u64, at_once: u64) -> [u64; 2] {
+    [3, 10].map(|rounds| {
+        let term = world.status(1).term;
+        for turn in 0..3 * rounds {
+            for is_paused in [true, false] {
+                (0..at_once).for_each(|nth| world.machine(1 + (turn + nth) % 3).paused = is_paused);
+                run_at_pace(world, gap_ms, if is_paused { ms } else { 1500 });
+            }
+        }
+        world.status(1).term - term
+    })
+}
+
+#[test]
+fn long_pauses_in_turn_stop_moving_the_lead_and_a_dead_leader_still_goes_within_two_seconds() {
+    each_seed(24, |seed| {
+        let mut world = World::with_seed(seed);
+        let (gap_ms, ms) = ([10, 500][seed as usize % 2], [600, 800, 1200, 1800][seed as usize / 2 % 4]);
+        let moves = pause_in_turn(&mut world, gap_ms, ms, 1 + u64::from(seed >= 16));
+        assert!(moves[1] == 0, "{ms} ms: {moves:?}");
+        for (calm_ms, most_ms) in [(0, 2100), (130_000, 630)] {
+            run_at_pace(&mut world, 500, calm_ms);
+            let old = world.leader();
+            world.power_off(old);
+            assert!(world.run_until("another led", |world| ![0, old].contains(&world.leader())) <= most_ms);
+            world.reading = true;
+            world.heal();
+        }
+    });
+}
+
+#[test]
+fn one_follower_that_stalls_lengthens_no_failover() {
+    let mut world = World::with_seed(1);
+    let (old, [stalling, _]) = (world.leader(), world.followers());
+    world.stall(stalling, 1500);
+    world.run_ms(2000);
+    world.power_off(old);
+    assert!(world.confirm_more() <= 600);
+}
+
 #[test]
 #[should_panic(expected = "the lead went on moving")]
-fn known_issue_pauses_of_over_half_a_second_in_turn_never_stop_moving_the_lead() {
-    let mut world = World::with_seed(1);
-    let moves = [3, 10].map(|rounds| take_turns(&mut world, |world, copy| world.stall(copy, 800), rounds));
+fn known_issue_pauses_of_over_two_seconds_in_turn_never_stop_moving_the_lead() {
+    let moves = pause_in_turn(&mut World::with_seed(1), 10, 2500, 1);
     assert!(moves[1] == 0, "the lead went on moving: {moves:?}");
 }

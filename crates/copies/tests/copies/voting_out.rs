@@ -471,7 +471,11 @@ fn no_disks_from_a_stop_of_two_voters_lose_a_record_however_late_or_briefly_the_
     each_seed(60, |seed| {
         let (mut world, [leader, partner, third]) = with_one_voted_out(seed);
         let mut images = [leader, partner].map(|copy| {
-            if world.rng.u8(..4) > 0 { world.stop(copy) } else { world.power_off(copy) }
+            if world.rng.u8(..4) > 0 {
+                world.stop(copy)
+            } else {
+                world.power_off(copy)
+            }
             (copy, world.machine(copy).disk.image())
         });
         if let Some((_, image)) = images.get_mut(world.rng.usize(..4)) {

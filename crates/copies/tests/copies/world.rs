@@ -463,7 +463,8 @@ impl World {
                     && status.copies.iter().all(|copy| copy.voter && copy.sound)
                     && status.copies.len() == world.wanted.len()
             };
-            world.wanted.iter().all(|&copy| is_sound(world.status(copy)))
+            // Without a kernel, records that it has only read would pass for new ones.
+            world.leader() > 0 && world.wanted.iter().all(|&copy| is_sound(world.status(copy)))
         });
         self.confirm_more();
     }
