@@ -123,6 +123,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [staying-put](staying-put.md): The copies share one patience for leaders that stall in turn.
 - [half-failures](half-failures.md): Followers relay for a leader that is cut off from peers or clients.
 - [pairs](pairs.md): Two copies are supported, and three stay the default.
+- [shown-to-be-quicker](shown-to-be-quicker.md): The lead moves only to a copy that has lately done the same work sooner.
 - [four-copies](four-copies.md): Four copies survive a dead machine beside one that goes back in time.
 - [voting-out](voting-out.md): A copy that is silent for a minute is voted out.
 - [roster](roster.md): Changes to the roster merge in any order, and are both gossiped and logged.

@@ -35,7 +35,7 @@ The most moves of one kernel's lead, in one run each, on a crowded machine. Ever
 
 On a quiet machine 0.7.0 had made about 7 and 4 for each kernel. In the copies' world, three kinds of stall cause at most three moves in the first round, and none in the next twenty.
 
-Pauses of over 0.55 s still move the lead each time.
+Pauses of over 0.55 s still moved the lead each time, until [later](shown-to-be-quicker.md).
 
 ## Machines that are slow in spells
 

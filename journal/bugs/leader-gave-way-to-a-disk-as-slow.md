@@ -1,6 +1,7 @@
-# A leader hands over when all three disks stall, if its own is the first (W62, open)
+# A leader handed over when all three disks stalled, if its own was the first (W62)
 - **Found by:** `three_disks_that_suddenly_stall_cause_no_election`, which failed in 2 of 24 crowded runs. It had failed now and then before, and a want of cores was blamed.
 - **How it showed:** The leader called its disk hung and handed over, 13 ms before its sync ended. The heir called its own disk hung 50 ms later.
-- **Cause:** One record that a follower has synced first makes all of the leader's wait count (`outpaced_beats` in running/health.rs), though that follower has synced nothing since. The reserve begins its sync later, so it still looks sound.
-- **Fix:** None yet. An heir should have synced something that was proposed well after the leader's wait began.
-- **Test:** `known_issue_the_lead_moves_if_all_disks_stall_and_the_leaders_is_the_first`. The test on real processes is ignored until then, but for its invariants.
+- **Cause:** One record that a follower had synced first made all of the leader's wait count, though that follower had synced nothing since. The same held if the followers' disks were the first to go on, and for a kernel that was stuck on its disk.
+- **Fix:** A leader is [timed against its followers](../shown-to-be-quicker.md) on the same entries.
+- **Tests:** `no_stall_of_all_the_disks_moves_the_lead_whichever_is_the_first_to_stop_or_to_go_on`. The test on real processes passed 24 runs of 24 at a load of 90 on 32 cores.
+- **Cost:** A hung disk is found one sync of a follower's later, and a beat at the least.

@@ -5,6 +5,4 @@
 - **Fix:** One of the two must vouch for its past: it has listened enough in this process, remembers what it promised, or its store is as a clean stop left it. Otherwise they wait for the third, or for one `force-join`.
 - **Tests:** `two_disks_from_the_time_of_two_voters_wait_for_the_third_copy` and `two_voters_that_crash_together_wait_for_the_third_or_for_one_override`.
 - **Cost:** Beside a dead third, a power cut that takes both others used to cost 3 s, and now needs an operator. So does a crash of one while the other has lost its disk. One crash costs what it did.
-- **Left:** An image from a clean stop in the time of two voters, beside a second lost disk, still loses records. It cannot be told from [case core/03](pair-forgot-its-vote.md), which must go on.
-- **Four copies** make the same guess: three that have all restarted go on after 3 s. A loss takes two old disks, a third that lagged or is old too, and a late fourth. It stays, since going on after any crashes beside
-  a dead machine is what four copies promise. Both have a `known_issue_` test.
+- **Left at first:** an image from a clean stop, and the same guess among four copies. [Both are gone now](copies-took-a-disks-word.md).

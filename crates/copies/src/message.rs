@@ -264,15 +264,15 @@ pub(crate) struct Report {
     /// See [`Pulse::is_promised`].
     #[serde(skip)]
     pub expects_pulses: bool,
-    /// Its machine's, and the age of that reading.
-    #[serde(skip)]
-    pub clocks: Option<(Clocks, Age)>,
     /// It leads, and wants every link measured at each tick.
     #[serde(skip)]
     pub holds_trial: bool,
     /// The longest that it has lately been held up, in any role.
     #[serde(skip)]
     pub stall_beats: u64,
+    /// Its machine's, and the age of that reading.
+    #[serde(skip)]
+    pub clocks: Option<(Clocks, Age)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -82,9 +82,8 @@ fn on_threads_copies_that_are_filled_in_a_hurry_have_every_row() {
     let (copies, mail) = start(&disks);
     let is_filled = |copy: &Copies| copy.status().checkpoints_received > 0;
     for mail in mail.iter().take_while(|_| !copies[1..].iter().flatten().all(is_filled)) {
-        match mail {
-            Mail::Message(to, bytes) => deliver(&copies[to as usize - 1], &bytes),
-            _ => {}
+        if let Mail::Message(to, bytes) = mail {
+            deliver(&copies[to as usize - 1], &bytes);
         }
     }
     drop(copies);
