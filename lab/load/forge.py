@@ -6,7 +6,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from judge import Judge, data, read, result
+from judge import Judge, data, order_of, read, result
 
 
 class Record:
@@ -103,6 +103,13 @@ class Record:
         repeat = {"t0": end + 1, "t1": end + 2, "body": {"result": None} | body}
         repeat |= {"language": language} if language else {}
         self.events.append(self.op("pay", at_north) | repeat)
+
+    def answer_anew(self) -> None:
+        """A key that a restore took is used again with the same answer, and then gets another."""
+        self.forget_a_key(**self.op("pay", at_north)["body"])
+        again = self.events[-1]
+        body = {"result": None, "restored": {"from": 0, "at": 10**14}}
+        self.events.append(again | {"t0": again["t1"] + 1, "t1": again["t1"] + 2, "body": body})
 
     def strike(self, kind: str, op: dict, **fields: Any) -> None:
         """A fault at a call's kernel, for as long as that call took."""
@@ -215,6 +222,7 @@ FORGERIES = [
         restored(lambda r: r.events.append(r.op("pay", at_north) | {"body": {"result": None}})),
     ),
     ("a call runs once", Record.count_twice),
+    ("a key has one", Record.answer_anew),
     ("an answer to a forgotten key", Record.forget_a_key),
     ("an answer to a forgotten key", lambda r: r.forget_a_key("rust")),
     ("an answer to a forgotten key", lambda r: r.forget_a_key(restored={"from": 1, "at": 2})),
@@ -270,6 +278,16 @@ def give_another_reason(record: Record) -> None:
     record.events.append(op | {"key": "forged", "body": {"result": result(op) | {"code": "expired"}}})
 
 
+def refuse_what_was_paid_in_doubt(record: Record) -> None:
+    record.refuse_a_deadline(is_repeat=True)
+    *earlier, refusal, _ = record.events
+    for op in (it for it in earlier if it.get("method") == "pay" and order_of(it) == order_of(refusal)):
+        if op["t1"] < refusal["t0"]:
+            op["body"] = threw("the hub has not answered", effect="in_doubt", data={"repeat": True})
+        else:
+            record.events.remove(op)
+
+
 def accept_late(record: Record) -> None:
     for op in (it for it in record.events if it.get("method") == "accept"):
         op["wall"] += 10**6
@@ -301,6 +319,7 @@ SCHEME_FORGERIES = [
     ),
     ("an error says whether", lambda r: r.refuse_a_deadline(lead_ms=-70_000)),
     ("an error says whether", lambda r: r.refuse_a_deadline(is_repeat=True)),
+    ("an error says whether", refuse_what_was_paid_in_doubt),
     ("a request is paid only", accept_late),
     (
         "what was short of funds",

@@ -53,6 +53,10 @@ def order_of(op: dict) -> tuple:
     return op["kernel"], *(op["args"][0].get(it) for it in ("account", "id", "payment", "part"))
 
 
+def is_called_too_far(op: dict) -> bool:
+    return "a deadline is at most an hour away" in error(op).get("message", "")
+
+
 def span_of(line: dict) -> list[int]:
     """The earliest and the latest time that a line can first have had."""
     return line.get("between") or [line["at"], line["at"]]
@@ -108,17 +112,18 @@ class Judge:
                 self.by_method[op["method"]].append(op)
         for fault in self.faults:
             self.claim("kernels and parties come back unaided", "complaint" not in fault, fault)
+        self.lines = defaultdict(list)
+        for name, bank in states[0]["banks"].items() if states else []:
+            for line in bank["lines"]:
+                if line["id"]:
+                    self.lines[line["id"]].append(line | {"ledger": name})
         self.calls()
         if self.claim(
             "the final state can be read",
             states,
             events[-1] if not states else [it for it in events if it["e"] == "no state"],
         ):
-            self.state, self.lines = states[0], defaultdict(list)
-            for name, bank in self.state["banks"].items():
-                for line in bank["lines"]:
-                    if line["id"]:
-                        self.lines[line["id"]].append(line | {"ledger": name})
+            self.state = states[0]
             for part in (
                 self.counts,
                 self.books,
@@ -239,7 +244,7 @@ class Judge:
 
     def is_too_far(self, op: dict) -> bool:
         """Whether a new order was refused for a deadline that was over an hour away by its bank's clock."""
-        if op["vat"] != "core" or "a deadline is at most an hour away" not in error(op).get("message", ""):
+        if op["vat"] != "core" or not is_called_too_far(op):
             return False
         jumps = (it for it in self.faults if (it["kind"], it["kernels"]) == ("clock", [op["kernel"]]))
         lead_ms = min(
@@ -247,10 +252,11 @@ class Judge:
             default=0,
         )
         # A repeat gives the first end, whatever its deadline.
-        is_repeat = any(
-            result(it) and it["t1"] < op["t0"] and it["vat"] == "core" and order_of(it) == order_of(op)
-            for it in self.by_method[op["method"]]
-        )
+        calls = [it for it in self.ops if it["method"] == op["method"] and it["vat"] == "core"]
+        taken = [it for it in calls if order_of(it) == order_of(op) and not is_called_too_far(it)]
+        earlier = [it for it in taken if it.get("t1", math.inf) < op["t0"]]
+        was_paid_unanswered = earlier == taken and self.legs(op["args"][0].get("id"))
+        is_repeat = was_paid_unanswered or any(map(result, earlier))
         return op["args"][0]["deadline"] > op["wall"] + lead_ms + HOUR_MS and not is_repeat
 
     def repeat(self, earlier: dict, op: dict) -> dict:
@@ -263,9 +269,10 @@ class Judge:
             )
             self.claim("only a restored kernel names a restore", has_cause, later)
         is_same = earlier["body"] | {"restored": None} == op["body"] | {"restored": None}
-        if is_same or not self.forgotten(older, by=later["t1"]):
+        may_be_anew = self.forgotten(older, by=later["t1"])
+        if is_same or not may_be_anew:
             self.claim("a key has one outcome", is_same, earlier, op)
-            return earlier
+            return later if may_be_anew else earlier
         # A client must be able to tell from the answer alone that its first try may have had another.
         span = later["body"].get("restored")
         began, ended = self.wall_ms(older["t0"]), self.wall_ms(older["t1"])
