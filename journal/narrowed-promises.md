@@ -29,3 +29,28 @@ These are the ones that stay on purpose, judged by reading. The rest are bugs: t
 | Date an ID when its payment is first sent. | Without a date, a forgotten ID cannot be told from a new one. A wrong date is refused, and never paid twice. |
 | List the deals from before 0.6 for `exclude`, and vouch for types from SDK 0.4. | Those releases did not store the facts. Until then the call is refused. |
 | Keep paths out of a proxy's log. | A URL is the credential, and the proxy is not the kernel's. |
+
+## Between 3ff6ef27 and 8417f7a7
+
+From an independent reading of the documents' changes. Each of these gives less than 3ff6ef27 did, or than it promised.
+
+| What is less | Why | Known issue |
+|---|---|---|
+| Two voters that crash together wait for the third or for `force-join`. They went on after 3 s. | [To go on could lose a write](bugs/two-voters-guessed.md). | S5 |
+| A slow leader may be kept for 30 s, and a hung disk for 0.5 s, if the others have lately been as slow. | [The lead kept moving](staying-put.md). | None: a move would not have been quicker |
+| A restored bank holds back a whole commit while the other bank is away. | [It had come with no details](bugs/core-was-told-no-for-unknown.md). | W63 |
+| A prune, like a restore, can bar a payment's further pacs.004s. One return also waits for another. | [A rejected return was later paid](bugs/iso-refusal-was-then-paid.md). | W64 |
+| An overloaded bank refuses plain orders that it used to queue. | [A full hub collapsed](full-hubs.md#refusing). | W51 |
+| A member that enlists by itself needs every hub to answer. | [An expelled bank came in at another](bugs/expelled-bank-came-in-at-another-hub.md). | None: no payment waits |
+| Aliases that look alike, and that 0.7 gave to two accounts, pay no one. | [They could pay a stranger](bugs/aliases-that-look-alike.md). | None: an alarm names them |
+| After a prune, `window_of` may say `too_old` of an ID that was never paid. | [It denied paid ones](bugs/pruned-payment-was-in-no-window.md). | None: the answer is true |
+
+These only admit what 3ff6ef27 did too.
+
+| What the documents now say | Why it stays |
+|---|---|
+| A vat's call whose result was open in a backup is never "did not run". | The lost history may have run it. |
+| A lying escrow can pass a restored ledger's hook (N26). | The verdict was only on the lost disk. A hold that the hook had accepted may have committed at its other ledgers, so the ledger cannot refuse them all. |
+| A batch method's `refuse` is taken on its word. | Its items share one crank, so the kernel cannot tell whose writes are whose. |
+| Queued payments and payrolls' rows wait for the directory. | Until they leave, no other machine has them, and a restore must neither lose one nor pay it twice. |
+| A restore gives back only some URLs from after its backup. | The others' objects were in the lost history, and only a vat that has logged one can make it again. |
