@@ -71,32 +71,37 @@ fn a_restore_revives_no_reader_and_no_expelled_bank() {
     assert_eq!(fate(bank.pay(order("x", "bo@south", 1)).wait()), "error: not_allowed");
 }
 
+/// `meanwhile` comes once the restored vats have their directory again.
+pub fn check_pinned_readers(scheme: &Scheme, is_skipped: bool, meanwhile: impl FnOnce()) {
+    let world = scheme.world;
+    let (bank, hub) = (scheme.banks[0], scheme.centre.hub);
+    let backups = scheme.back_up(NORTH | HUB);
+    let [revoked, kept] = [(); 2].map(|()| {
+        (world.remote(bank.reader().wait().unwrap()).pin(), world.remote(hub.reader().wait().unwrap()).pin())
+    });
+    bank.revoke_given(revoked.0.reference()).wait().unwrap();
+    hub.revoke_given(revoked.1.reference()).wait().unwrap();
+    world.crash(scheme.directory);
+    scheme.restore(&backups);
+    if is_skipped {
+        scheme.ledgers[0].open_without("directory").wait().unwrap();
+        scheme.centre.escrow.open_without("directory").wait().unwrap();
+    }
+    world.restart(scheme.directory);
+    meanwhile();
+    world.advance(4 * A_WHILE);
+    let answers =
+        [revoked, kept].map(|(bank, hub)| [bank.currency().wait().is_ok(), hub.window(None).wait().is_ok()]);
+    assert_eq!(answers, [[false; 2], [!is_skipped; 2]]);
+}
+
 #[test]
 fn a_pinned_reader_from_after_the_backup_is_given_again_unless_it_may_have_been_revoked() {
     for is_skipped in [false, true] {
         let world = World::new();
         let scheme = Scheme::new(&world);
+        check_pinned_readers(&scheme, is_skipped, || ());
         let (bank, hub) = (scheme.banks[0], scheme.centre.hub);
-        let backups = scheme.back_up(NORTH | HUB);
-        let [revoked, kept] = [(); 2].map(|()| {
-            (
-                world.remote(bank.reader().wait().unwrap()).pin(),
-                world.remote(hub.reader().wait().unwrap()).pin(),
-            )
-        });
-        bank.revoke_given(revoked.0.reference()).wait().unwrap();
-        hub.revoke_given(revoked.1.reference()).wait().unwrap();
-        world.crash(scheme.directory);
-        scheme.restore(&backups);
-        if is_skipped {
-            scheme.ledgers[0].open_without("directory").wait().unwrap();
-            scheme.centre.escrow.open_without("directory").wait().unwrap();
-        }
-        world.restart(scheme.directory);
-        world.advance(4 * A_WHILE);
-        let answers = [revoked, kept]
-            .map(|(bank, hub)| [bank.currency().wait().is_ok(), hub.window(None).wait().is_ok()]);
-        assert_eq!(answers, [[false; 2], [!is_skipped; 2]]);
         assert!(bank.currency().wait().is_ok() && hub.window(None).wait().is_ok());
     }
 }

@@ -296,28 +296,10 @@ fn a_pinned_reader_comes_back_at_the_upgrade_unless_it_was_revoked_or_the_log_wa
     for is_skipped in [false, true] {
         let world = sandboxed();
         let scheme = old_scheme_with(&world, ESCROW);
-        let (bank, hub, backups) = (scheme.banks[0], scheme.centre.hub, scheme.back_up(NORTH | HUB));
-        let [revoked, kept] = [(); 2].map(|()| {
-            (
-                world.remote(bank.reader().wait().unwrap()).pin(),
-                world.remote(hub.reader().wait().unwrap()).pin(),
-            )
+        crate::accounts::check_pinned_readers(&scheme, is_skipped, || {
+            world.upgrade(scheme.centre.kernel, "escrow", built::ESCROW, ()).unwrap();
+            upgrade(&scheme, NORTH | HUB);
         });
-        bank.revoke_given(revoked.0.reference()).wait().unwrap();
-        hub.revoke_given(revoked.1.reference()).wait().unwrap();
-        world.crash(scheme.directory);
-        scheme.restore(&backups);
-        if is_skipped {
-            scheme.ledgers[0].open_without("directory").wait().unwrap();
-            scheme.centre.escrow.open_without("directory").wait().unwrap();
-        }
-        world.restart(scheme.directory);
-        world.upgrade(scheme.centre.kernel, "escrow", built::ESCROW, ()).unwrap();
-        upgrade(&scheme, NORTH | HUB);
-        world.advance(4 * A_WHILE);
-        let answers = [revoked, kept]
-            .map(|(bank, hub)| [bank.currency().wait().is_ok(), hub.window(None).wait().is_ok()]);
-        assert_eq!(answers, [[false; 2], [!is_skipped; 2]]);
     }
 }
 
