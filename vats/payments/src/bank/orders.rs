@@ -15,7 +15,7 @@ use super::{
 use crate::{
     MAX_TEXT_BYTES, PATIENCE, Refusal,
     companion::be_informed,
-    has_code, heard,
+    for_now, has_code, heard,
     hub::{self, Switch, SwitchCalls},
     is_lasting,
     messages::{
@@ -421,13 +421,17 @@ pub(super) async fn send_and_ask(bank: Ref<Bank>, kept: &Kept, mode: Mode) -> Re
 }
 
 /// Pays it in a list of its own, which shares the hub's round. A transfer that comes alone ends that round, and has its own messages to ledgers.
+/// Its payee has the present hub's name for it, so it goes to no other.
 pub(super) async fn send_listed(bank: Ref<Bank>, kept: &Kept) -> Result<Payment> {
     be_informed(bank).await?;
-    let arrival = Arrival::until(Moment(u64::MAX));
+    let (arrival, hub) = (Arrival::until(Moment(u64::MAX)), bank.read(|it| it.hub.clone()));
     let sending = bank.update(|it| it.dispatch_all(bank, std::slice::from_ref(kept), Mode::Pay).remove(0))?;
     match read_answer(bank, kept, sending, Moment::now()).await {
         Err(error) if has_code(&error, &[ALONE]) => {
             arrival.check()?;
+            if bank.read(|it| it.hub != hub) {
+                return Err(for_now("unavailable", "the bank has moved to another hub"));
+            }
             send(bank, kept, Mode::Pay).await
         }
         answer => answer.map(|(payment, _)| payment),
