@@ -139,7 +139,7 @@ pub(super) async fn transfer_all(hub: Ref<Hub>, bank: &str, packed: &Bytes) -> R
     ensure!(packed.len() <= transfers.len() * MOST_BYTES_EACH, "that list's texts are too long");
     declare_items(transfers.len());
     let (history, (escrow, seat)) =
-        (incarnation(), hub.read(|hub| (hub.place.party, hub.seats.name_of(bank))));
+        (incarnation(), hub.read(|hub| (hub.place.party, hub.seats.sure_name_of(bank))));
     let was_seated = seat.is_some();
     let own = match seat {
         Some(name) => name,

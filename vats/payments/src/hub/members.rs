@@ -2,7 +2,8 @@
 //!
 //! An *admission* only says who may have a name. It takes effect, and the bank is *seated*, once the escrow has said that the
 //! ledger of that name is on the bank's own kernel, and the bank that it is its own. An escrow never gives a name to another
-//! ledger, so that is asked once. An earlier escrow or bank cannot say. The seat is then *on trust*, and both are asked until they can.
+//! ledger, so that is asked once. An earlier escrow or bank cannot say. The seat is then *on trust*, and both are asked until they can,
+//! also before each of that bank's payments.
 //! Nothing is paid, asked or told under a name, nor passed to its bank, but by a seat.
 
 use vatkeep_sdk::{granted, member, prelude::*};
@@ -25,7 +26,7 @@ const NAMES_AT_ONCE: usize = 100;
 const HOMES_AT_ONCE: usize = 1000;
 /// How long a bank has to name its ledger, where a call can go on without that.
 const A_MOMENT: Duration = Duration::from_secs(1);
-/// How long a seat on trust may outlast its bank's upgrade.
+/// How long a seat on trust may outlast its bank's upgrade, if that pays nothing.
 const TRUST_LASTS: Duration = Duration::from_secs(2);
 
 const WRONG_LEDGER: Alarm = Alarm::new(
@@ -120,14 +121,22 @@ impl Seats {
         self.names.get(bank)
     }
 
+    /// The same, unless its seat is on trust.
+    pub fn sure_name_of(&self, bank: &str) -> Option<String> {
+        self.name_of(bank).filter(|_| self.has_answered(bank))
+    }
+
+    fn has_answered(&self, bank: &str) -> bool {
+        matches!(self.ledgers.get(bank).and_then(|it| it.0.settled()), Some(Ok(_)))
+    }
+
     /// `None` until the bank has answered.
     fn owns(&self, bank: &str, ledger: &str) -> Option<bool> {
         if is_beside(ledger, bank) { is_own(ledger, self.ledgers.get(bank)?.0) } else { Some(false) }
     }
 
     fn is_on_trust(&self, bank: &str) -> bool {
-        self.names.contains(bank)
-            && !matches!(self.ledgers.get(bank).and_then(|it| it.0.settled()), Some(Ok(_)))
+        self.names.contains(bank) && !self.has_answered(bank)
     }
 
     /// Whether the hub should look again soon, though nothing happens.
@@ -335,11 +344,14 @@ async fn check_pair(hub: Ref<Hub>, name: &String, bank: &str) -> Result<()> {
     if let Some((answer, _)) = hub.update(|hub| hub.seats.ask(bank, &home)) {
         _ = timeout(PATIENCE, answer).await;
     }
+    let was_seated = hub.read(|hub| hub.seats.name_of(bank).is_some());
     hub.update(|hub| hub.seat(name, &home));
     match &home {
         // Ledgers are often connected together, so the others need not each wait for this.
         Home::At(_) if hub.read(|hub| hub.seats.name_of(bank).as_ref() == Some(name)) => {
-            hub.update(|hub| hub.seats.check_from(""));
+            if !was_seated {
+                hub.update(|hub| hub.seats.check_from(""));
+            }
             Ok(())
         }
         Home::At(ledger) => {
@@ -381,10 +393,10 @@ pub(super) async fn check_some(hub: Ref<Hub>, round: u64) -> bool {
 }
 
 /// The name under which a bank may ask about its own payments, though it may have been expelled, or its ledger not connected.
-/// It waits only if the bank is not seated.
+/// It waits only if the bank is not seated, or is on trust.
 pub(super) async fn name_of(hub: Ref<Hub>, bank: &str) -> Result<String> {
     let found = hub.read(|hub| {
-        hub.seats.name_of(bank).map(|name| (name, true)).or_else(|| Some((hub.last_name(bank)?, false)))
+        hub.seats.sure_name_of(bank).map(|name| (name, true)).or_else(|| Some((hub.last_name(bank)?, false)))
     });
     let (name, is_seated) = found.ok_or_else(|| not_admitted(bank))?;
     if !is_seated {

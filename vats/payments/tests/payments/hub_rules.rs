@@ -301,7 +301,8 @@ fn a_kernels_second_bank_cannot_pay_from_the_first_ones_ledger_and_can_be_given_
 #[test]
 fn a_second_bank_that_0_7_admitted_is_stopped_in_whatever_order_the_vats_are_upgraded() {
     use crate::left_by_0_7::{BANK, ESCROW, HUB_MODULE};
-    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (order, pays_at_once) in orders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let world = crate::left_by_0_6::sandboxed();
         let (open, [centre]) = (Open::new(&world), world.kernels());
         let escrow = world.deploy::<Escrow>(centre, "escrow", ESCROW, ());
@@ -317,12 +318,22 @@ fn a_second_bank_that_0_7_admitted_is_stopped_in_whatever_order_the_vats_are_upg
         [second, open.members[1].2].iter().for_each(|it| it.join(centre.address_of("hub")).wait().unwrap());
 
         for step in order {
+            world.advance(Duration::from_secs(5));
             match step {
                 0 => world.upgrade(centre, "escrow", vatkeep_vats::ESCROW, ()).unwrap(),
                 1 => world.upgrade(centre, "hub", hub::run, ()).unwrap(),
                 _ => world.upgrade(kernel, "second", vatkeep_vats::BANK, ()).unwrap(),
             };
+        }
+        // It is stopped with no call, and before any that comes at once.
+        if !pays_at_once {
             world.advance(Duration::from_secs(5));
+        } else {
+            assert_eq!(
+                fate(second.pay(order_to("w", "payee", 2, 5)).wait()),
+                "later: unavailable",
+                "{order:?}"
+            );
         }
         assert_eq!(alarms(&world, centre), [("wrong_ledger".into(), 1)], "{order:?}");
         assert_eq!(fate(second.pay(order_to("x", "payee", 2, 5)).wait()), "later: unavailable");
