@@ -149,6 +149,9 @@ pub struct Clearing {
     /// See [`Core::upgraded`]. Earlier workers ignore it, so it is set when a later one first asks.
     #[serde(default, rename = "upgraded")]
     upgraded: Option<Time>,
+    /// The bank reads a note before its directory has it. It is known to have this one.
+    #[serde(default, rename = "has_fixed_upgraded")]
+    has_fixed_upgraded: bool,
     identity: u64,
     news: Bell,
     /// The latest round of sweeping, and by when the next begins unless that one has failed.
@@ -337,6 +340,7 @@ impl Clearing {
             passed: None,
             shut_until: None,
             upgraded: None,
+            has_fixed_upgraded: false,
             identity: random(),
             news: Bell::default(),
             round: 0,
@@ -380,14 +384,15 @@ fn clearing(bank: Ref<Bank>) -> Ref<Clearing> {
 
 /// Returns the time that stands, once no restore can change it.
 async fn fix_upgraded(bank: Ref<Bank>, time: impl FnOnce() -> Time) -> Result<Time> {
-    let known = || clearing(bank).read(|it| it.upgraded);
-    if known().is_none() {
+    let (this, history) = (clearing(bank), incarnation());
+    let known = || this.read(|it| it.upgraded);
+    if !this.read(|it| it.has_fixed_upgraded) {
         catch_up(bank).await?;
+        companion::note(bank, &Note::Upgraded(known().unwrap_or_else(time).0)).await?;
+        this.update(|it| it.has_fixed_upgraded |= history == incarnation() && it.upgraded.is_some());
     }
-    if known().is_none() {
-        companion::note(bank, &Note::Upgraded(time().0)).await?;
-    }
-    known().ok_or_else(|| crate::for_now("unavailable", "the kernel was restored"))
+    let fixed = known().filter(|_| this.read(|it| it.has_fixed_upgraded));
+    fixed.ok_or_else(|| crate::for_now("unavailable", "the kernel was restored"))
 }
 
 pub(super) async fn adopt(bank: Ref<Bank>, account: u64) -> Result<()> {
