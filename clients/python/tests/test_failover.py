@@ -15,7 +15,7 @@ from typing import Any
 import pytest
 from cluster import eventually
 
-from vatkeep import Client, OutcomeUnknown, Ref, _client
+from vatkeep import Client, Ref, _client
 from vatkeep._transport import Transport, _Link
 
 PATIENCE_S = 30
@@ -185,8 +185,7 @@ def test_a_bad_certificate_is_forgotten_once_another_copy_has_answered(
         client.close()
 
 
-@pytest.mark.xfail(raises=OutcomeUnknown, strict=True)
-def test_known_issue_a_read_whose_one_connection_a_proxy_loses_is_not_repeated(
+def test_a_read_whose_one_connection_a_proxy_loses_is_sent_on_another(
     copies: Copies, client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assert served_by(client) == 1

@@ -95,12 +95,12 @@ def test_a_greenlet_that_waits_under_tls_lets_the_others_run() -> None:
     run("", "", program)
 
 
-@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True)
-def test_known_issue_a_worker_hangs_if_the_librarys_thread_was_waiting_to_run_at_the_fork(
-    cluster: Cluster,
-) -> None:
+def test_no_thread_of_the_library_waits_to_run_as_uwsgi_forks(cluster: Cluster) -> None:
     forking = """if True:
-        import ctypes, functools, operator
+        import ctypes, functools, operator, types
+        master = os.getpid()
+        is_worker = lambda: int(os.getpid() != master)
+        sys.modules["uwsgi"] = types.SimpleNamespace(worker_id=is_worker, mule_id=int)
         echo("loading")
         # As uWSGI does, this keeps the interpreter's lock from its work until the fork.
         libc = ctypes.PyDLL(None)
@@ -108,7 +108,7 @@ def test_known_issue_a_worker_hangs_if_the_librarys_thread_was_waiting_to_run_at
         _, worker, _ = map(operator.methodcaller("__call__"), steps)
         if not worker:
             echo("worker")
-            os._exit(0)
+            os._exit(not client._transport._is_watched)
         libc.alarm(0)
         assert os.wait()[1] == 0
     """
@@ -131,6 +131,5 @@ def test_a_client_from_before_eventlets_patch_waits_for_a_leader() -> None:
     run("", "", LEADERLESS, "eventlet.monkey_patch(); call()")
 
 
-@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True)
-def test_known_issue_a_client_that_called_before_eventlets_patch_cannot_wait_for_a_leader() -> None:
+def test_a_client_that_called_before_eventlets_patch_waits_for_a_leader() -> None:
     run("", "", LEADERLESS, "import signal; signal.alarm(20); call(); eventlet.monkey_patch(); call()")

@@ -73,7 +73,7 @@ class Client:
         tls: ssl.SSLContext | None = None,
         traceparent: Callable[[], str | None] | None = None,
     ) -> None:
-        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls)
+        self._last_transport = Transport([addresses] if isinstance(addresses, str) else addresses, tls)
         self._holding, self._refused = PerProcess(Holding), PerProcess(Room)
         self._doubts = Doubts()
         self.timeout_s = timeout_s
@@ -84,6 +84,11 @@ class Client:
     def for_url(cls, url: str, *, tls: ssl.SSLContext | None = None) -> tuple["Client", Ref]:
         """A client of the kernel that a capability URL names, and that URL's reference."""
         return cls(url, tls=tls), Ref(url)
+
+    @property
+    def _transport(self) -> Transport:
+        transport = self._last_transport = self._last_transport.for_present_threads()
+        return transport
 
     def close(self) -> None:
         self._transport.close()

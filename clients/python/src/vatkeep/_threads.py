@@ -11,6 +11,17 @@ from typing import Generic, TypeVar
 T = TypeVar("T")
 
 
+def _will_be_forked_in_c() -> bool:
+    """uWSGI loads a program and then forks it, without telling Python.
+
+    If a thread was waiting to run just then, each worker hands it the interpreter's lock, and hangs.
+    """
+    with suppress(AttributeError):
+        uwsgi = sys.modules.get("uwsgi")
+        return uwsgi is not None and not uwsgi.worker_id() and not uwsgi.mule_id()
+    return False
+
+
 class Threading:
     """Threads and their locks, as they are at one moment.
 
@@ -24,11 +35,11 @@ class Threading:
         self.current = _thread.get_ident
 
     def start(self, work: Callable[..., None], *args: object) -> int | None:
-        """Gives the thread's ID, or `None` if Python starts no more, as at its exit.
+        """Gives the thread's ID, or `None` if none may start, as at Python's exit.
 
         `Thread.start` would wait for the thread, where a finalizer may be waiting for a lock of the caller's.
         """
-        if not sys.is_finalizing():
+        if not (sys.is_finalizing() or _will_be_forked_in_c()):
             with suppress(RuntimeError):
                 return self._start_new_thread(work, args)
         return None

@@ -8,9 +8,11 @@ A leader that does not answer this client, but does through a follower, is used 
 directly.
 
 A proxy may keep open a connection whose far half has died. So a read is broken off once another process is
-found to serve, or the same one after a long silence.
+found to serve, or the same one after a long silence. Nothing tells a read whose connection alone is lost
+from one that is slow, so one that takes long is also sent on another, and the first outcome counts.
 """
 
+import copy
 import os
 import socket
 import ssl
@@ -39,6 +41,8 @@ _STANDBY_GAP_S = 0.2
 # After this long with no answer the leader is asked whether it serves, and has as long again to say so.
 _DOUBT_S = 1.0
 _DEAD_S = 15.0
+# The shipped vats hold a read for up to 20 s.
+_LONG_READ_S = 25.0
 # There are no probes while something is unacknowledged, and the system resends that ever more seldom.
 _UNACKNOWLEDGED_S = 10
 # A larger body may have to wait for room, for as long as the gateway allows for one.
@@ -91,6 +95,29 @@ def _read_answer(verb: str, path: str, status: int, text: bytes) -> Answer:
     raise ValueError(f"HTTP {status} is not a kernel's answer")
 
 
+class _Read:
+    """A request that has no short wait of its own, and the further connections that it has been sent on."""
+
+    def __init__(self, path: str, body: bytes | None, timeout_s: float, traceparent: str | None) -> None:
+        self._path, self._body, self._traceparent = path, body, traceparent
+        self._began = time.monotonic()
+        self._ends_at = self._began + timeout_s
+        self._due_at = self._began + min(_LONG_READ_S, timeout_s / 2)
+        self.doubles: list[_Link] = []
+        self.outcome: Answer | None = None
+
+    def is_due(self) -> bool:
+        """Each time that it is, it has waited twice as long as the last."""
+        if not self._due_at <= (now := time.monotonic()) < self._ends_at:
+            return False
+        self._due_at = now + (now - self._began)
+        return True
+
+    def send(self, link: "_Link") -> Answer:
+        left_s = max(self._ends_at - time.monotonic(), _DOUBT_S)
+        return link.exchange("POST", self._path, self._body, left_s, self._traceparent)
+
+
 class _Link(HTTPConnection):
     """A connection that another thread can break off at any step, connecting included."""
 
@@ -109,8 +136,7 @@ class _Link(HTTPConnection):
         # What its last answer gave: the kernel's ID, and then its copies' addresses.
         self.copies: list[str] = []
         self.start: str | None = None
-        # Whether its request has no short wait of its own.
-        self.is_patient = False
+        self.read: _Read | None = None
         # Any other refuses.
         self._kernel = kernel
         self._tls = tls
@@ -210,7 +236,11 @@ class Transport:
         self._lost: tuple[Address, int] | None = None
         # The copy that last said that it serves, or was said to.
         self._named: Address | None = None
+        self._enrol()
+
+    def _enrol(self) -> None:
         self._standbys: dict[Address, _Link] = {}
+        self._lock_kind = threading.Lock
         self._begin()
         weakref.finalize(self, _dismiss, self._standbys)
         _TRANSPORTS.add(self)
@@ -227,11 +257,23 @@ class Transport:
         self._idle: list[tuple[float, _Link]] = []
         self._busy: set[_Link] = set()
         self._standbys.clear()
-        self._renew_lock()
+        self._changed = threading.Condition()
         self._process = os.getpid()
 
-    def _renew_lock(self) -> None:
-        self._changed, self._lock_kind = threading.Condition(), threading.Lock
+    def for_present_threads(self) -> "Transport":
+        """Itself, unless gevent or eventlet has swapped threads for greenlets since it was made.
+
+        The two kinds cannot share a lock, and eventlet spoils those that it finds. So its threads are left
+        to end with all that they know of.
+        """
+        if self._lock_kind is threading.Lock:
+            return self
+        _dismiss(self._standbys)
+        heir = copy.copy(self)
+        heir._addresses, heir._kernels = self._addresses.copy(), self._kernels.copy()
+        heir._untrusted = set()
+        heir._enrol()
+        return heir
 
     def _leave_parent(self) -> None:
         """Answers name no request, so two processes must never share a connection."""
@@ -244,14 +286,10 @@ class Transport:
                 self._begin()
 
     def _outlive_threads(self) -> None:
-        """A fork or the exit stops the other threads, one of which may have the lock.
-
-        Eventlet's patch spoils the lock, which can be replaced only while no thread of this client runs.
-        """
+        """A fork or the exit stops the other threads, one of which may have the lock."""
         self._leave_parent()
-        is_patched = self._lock_kind is not threading.Lock
-        if sys.is_finalizing() or (is_patched and not (self._standbys or self._is_watched or self._busy)):
-            self._renew_lock()
+        if sys.is_finalizing():
+            self._changed = threading.Condition()
 
     def close(self) -> None:
         self._outlive_threads()
@@ -276,12 +314,16 @@ class Transport:
         # A try on a connection that has ended would be in doubt, though no kernel could have read it.
         if link.sock is not None and _sockets.has_input(link.sock):
             link.close()
-        link.is_patient = verb == "POST" and "wait=" not in path
+        is_read = verb == "POST" and "wait=" not in path
+        read = link.read = _Read(path, body, timeout_s, traceparent) if is_read else None
         try:
             answer = link.exchange(verb, path, body, timeout_s, traceparent, first_try)
         finally:
             with self._changed:
                 self._busy.remove(link)
+                link.read = None
+                for double in read.doubles if read else ():
+                    double.break_off()
         with self._changed:
             self._untrusted = self._untrusted | {link.address} if link.is_untrusted else set()
             if self._untrusted.issuperset(self._addresses):
@@ -298,7 +340,7 @@ class Transport:
             else:
                 self._was_answered = True
                 self._idle.append((time.monotonic(), link))
-        return answer
+        return read.outcome if read and read.outcome else answer
 
     @contextmanager
     def own_link(self) -> Iterator[_Link]:
@@ -363,8 +405,12 @@ class Transport:
             self._is_watched = bool(self._busy or self._was_tried)
             is_silent = self._standbys and not self._was_answered
             self._was_tried = self._was_answered = False
-            is_reading = any(link.is_patient for link in self._busy.copy())
-            if not (self._is_watched and (is_silent or is_reading)):
+            reading = [(link, link.read) for link in self._busy.copy() if link.read]
+            for link, read in reading:
+                if read.is_due():
+                    read.doubles.append(double := self._link(link.address, link.is_relayed))
+                    _threads.start(self._read_again, read, link, double)
+            if not (self._is_watched and (is_silent or reading)):
                 return self._is_watched
             leader, finds = self._named or self._current, self._finds
             relays = sorted(self._addresses, key=lambda address: address == leader) if self._standbys else []
@@ -389,10 +435,18 @@ class Transport:
                 self._start = ""
         return True
 
+    def _read_again(self, read: _Read, first: _Link, double: _Link) -> None:
+        answer = read.send(double)
+        double.close()
+        with self._changed:
+            if answer.status in (200, 422) and first.read is read:
+                read.outcome = answer
+                first.break_off()
+
     def _note_start(self, way: _Link) -> None:
         if way.start:
             for link in self._busy.copy():
-                if link.is_patient and self._start not in (None, way.start):
+                if link.read and self._start not in (None, way.start):
                     link.break_off()
             self._start, self._silent_s = way.start, 0.0
 
