@@ -10,13 +10,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Note, OrderKey, Payment, RELAYED, THE_HUB, THE_LEDGER, funds_if_any, orders, switch};
+use super::{
+    Bank, Note, OrderKey, Payment, RELAYED, THE_HUB, THE_LEDGER, funds_if_any, orders,
+    sendings::{IdState, prospect},
+    switch,
+};
 use crate::{
     MAX_ID_BYTES, PATIENCE, answer, answer_if_served, check_text,
     companion::{await_note, catch_up, write},
     digest, for_now,
     hub::SwitchCalls,
-    messages::{Outcome, REFUNDED_BEFORE, Side},
+    is_lasting,
+    messages::{Outcome, REFUNDED_BEFORE, Side, TOO_OLD},
     refusal, under_way,
 };
 
@@ -132,7 +137,7 @@ impl Bank {
     /// Also returns the earlier refunds that this part relies on, and that are not yet in the log.
     fn draft_return(&self, terms: &Return, lines: &[super::Line]) -> Result<(Payment, Vec<OrderKey>)> {
         let (Return { payment: id, account, .. }, part) = (terms, terms.part.unwrap_or(1));
-        let first = lines.first().ok_or_else(|| no_payment(terms))?;
+        let first = lines.first().ok_or_else(|| self.no_payment(terms))?;
         ensure!(
             lines.iter().all(|it| it.payer == first.payer),
             "several have paid under that ID; give the `payer`"
@@ -194,10 +199,15 @@ impl Bank {
         }
         Ok((draft(amount)?, refunded.into_iter().map(key).collect()))
     }
-}
 
-fn no_payment(Return { payment, account, .. }: &Return) -> Error {
-    refusal("no_payment", format!("account {account} has no line of a payment `{payment}` to it"))
+    /// One whose line has been pruned may have been returned, or be on its way back.
+    fn no_payment(&self, Return { payment, account, .. }: &Return) -> Error {
+        let why = format!("account {account} has no line of a payment `{payment}` to it");
+        match self.history.read(super::History::is_whole) {
+            true => refusal("no_payment", why),
+            false => refusal(TOO_OLD, why + ", but earlier lines have been pruned"),
+        }
+    }
 }
 
 /// A payer may be told of a commit before the payee's ledger is. Until then, that has the credit on hold.
@@ -253,10 +263,36 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
         catch_up(bank).await?;
         begun = bank.update(|bank| bank.begin_return(terms));
     }
-    let Begun { payment, refunded, addresses, plain } = begun.ok_or_else(|| no_payment(terms))??;
-    if payment.outcome.is_final() {
-        return super::core::check_return(bank, terms, payment);
+    let begun = begun.ok_or_else(|| bank.read(|bank| bank.no_payment(terms)))??;
+    if begun.payment.outcome.is_final() {
+        return super::core::check_return(bank, terms, begun.payment);
     }
+    let key = &begun.payment.key();
+    let (payment, is_plain) = match prepare(bank, terms, begun, history).await {
+        Err(error) if is_lasting(&error) => return Err(unless_sent(bank, key, error).await?),
+        prepared => prepared?,
+    };
+    match (!is_plain || terms.details.is_some()) && super::core::is_offered(bank, terms) {
+        _ if payment.outcome.is_final() => super::core::check_return(bank, terms, payment),
+        true => super::core::pay_return(bank, terms, &payment).await,
+        false if let Some(conflict) = bank.read(|bank| bank.conflict_with_details(key)) => Err(conflict),
+        false => orders::send_listed(bank, &Payment { deadline: terms.deadline, ..payment }.into()).await,
+    }
+}
+
+/// What keeps a part from being sent now says nothing of an earlier call, which may have sent it.
+async fn unless_sent(bank: Ref<Bank>, key: &OrderKey, error: Error) -> Result<Error> {
+    let state = prospect(bank, key).await?;
+    Ok(match (state, bank.read(|bank| bank.state_of(key).payment().map(|it| it.outcome))) {
+        (IdState::Paid, None) => orders::paid_and_pruned(&key.1),
+        (IdState::Held | IdState::Paid, _) | (IdState::Unused, Some(Outcome::Pending)) => under_way(&key.1),
+        _ => error,
+    })
+}
+
+/// Returns the part with the hub's name for its payee, unless it has ended meanwhile, and whether its payment is known to be plain.
+async fn prepare(bank: Ref<Bank>, terms: &Return, begun: Begun, history: u64) -> Result<(Payment, bool)> {
+    let Begun { payment, refunded, addresses, plain } = begun;
     let address = answer(THE_LEDGER, PATIENCE, addresses[0]).await?;
     for other in join_all(&addresses).await {
         ensure!(
@@ -277,7 +313,7 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
     let credits = |bank: &Bank| plain.clone().map_or_else(|| bank.credits(terms), |line| vec![line]);
     let (present, _) = bank.read(|bank| bank.draft_return(terms, &credits(bank)))?;
     if present.outcome.is_final() {
-        return super::core::check_return(bank, terms, present);
+        return Ok((present, true));
     }
     if (history, hub, &present) != (incarnation(), bank.read(|bank| bank.hub.clone()), &payment) {
         return Err(for_now(
@@ -286,12 +322,5 @@ pub(super) async fn make(bank: Ref<Bank>, terms: &Return) -> Result<Payment> {
         ));
     }
     let payee = Side { ledger, account: payment.payee.account };
-    let payment = Payment { payee, ..payment };
-    match (plain.is_none() || terms.details.is_some()) && super::core::is_offered(bank, terms) {
-        true => super::core::pay_return(bank, terms, &payment).await,
-        false if let Some(conflict) = bank.read(|bank| bank.conflict_with_details(&payment.key())) => {
-            Err(conflict)
-        }
-        false => orders::send_listed(bank, &Payment { deadline: terms.deadline, ..payment }.into()).await,
-    }
+    Ok((Payment { payee, ..payment }, plain.is_some()))
 }

@@ -132,7 +132,12 @@ impl<'w> Mix<'w> {
                 self.move_north(1);
                 self.recover();
                 calls.0.wait().unwrap();
-                assert_eq!(fate(calls.1.wait()), "error: no_payment");
+                let has_pruned =
+                    north.statement(FIRST, None, None, Some(1)).wait().unwrap().whole_since.is_some();
+                assert_eq!(
+                    fate(calls.1.wait()),
+                    if has_pruned { "error: too_old" } else { "error: no_payment" }
+                );
                 self.scheme.centre.hub.window_of(&self.orders[0].0.id, None).wait().unwrap();
                 north.window_payments(window, None, Some(10)).wait().unwrap();
             }

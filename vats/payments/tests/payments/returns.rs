@@ -115,6 +115,42 @@ fn a_return_that_its_hub_turns_back_is_not_sent_to_another_under_the_first_ones_
     assert!(fates.len() > 1, "{fates:?}");
 }
 
+/// Its bank is expelled, moves to a hub that lacks the payer, or prunes the first payment, at any step.
+#[test]
+fn no_repeat_says_that_nothing_was_returned_while_a_return_may_be_paid() {
+    let mut were_in_doubt = [0; 3];
+    for (fault, steps) in (0..3).flat_map(|it| (0..=100).step_by(10).map(move |steps| (it, steps))) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (south, centre) = (scheme.banks[1], scheme.centre);
+        let other = Centre::new(&world, scheme.directory, scheme.ledgers, scheme.banks);
+        other.escrow.disconnect("north").wait().unwrap();
+        scheme.banks.iter().for_each(|it| it.join(centre.kernel.address_of("hub")).wait().unwrap());
+        scheme.pay(0, "x", "bo@south", 100);
+        world.advance(A_WHILE);
+        let between = world.now();
+        world.cut(scheme.kernels[0], centre.kernel);
+        _ = south.return_payment(part(1, 0));
+        (0..steps).for_each(|_| _ = world.step());
+        if steps >= 100 {
+            world.advance(Duration::from_secs(1));
+        }
+        match fault {
+            0 => centre.hub.expel("south").wait().unwrap(),
+            1 => south.join(other.kernel.address_of("hub")).wait().unwrap(),
+            _ => while !south.prune(between).wait().unwrap() {},
+        }
+        let repeat = fate(south.return_payment(part(1, 0)).wait());
+        world.heal();
+        world.advance(A_WHILE);
+        if scheme.balances() == [OPENING; 3] {
+            assert!(repeat == "later: under_way" || repeat == "error: too_old", "{fault}, {steps}: {repeat}");
+            were_in_doubt[fault] += 1;
+        }
+    }
+    assert!(!were_in_doubt.contains(&0), "{were_in_doubt:?}");
+}
+
 #[test]
 fn an_exchanged_payment_is_returned_only_to_a_payer_that_is_named() {
     let world = World::new();

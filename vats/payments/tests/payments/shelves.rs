@@ -114,7 +114,7 @@ fn statements_balances_and_returns_agree_with_the_ledger_through_a_wrong_clock_a
     for (account, lines) in scheme.lines_at_ledger(1, first).iter().filter(|it| *it.0 < 24) {
         assert_eq!(scheme.lines_at_bank(1, *account, Period::default(), 333), *lines);
     }
-    assert_eq!([give_back(12, None), give_back(5994, None)], [Err("error: no_payment".into()), Ok((204, 6))]);
+    assert_eq!([give_back(12, None), give_back(5994, None)], [Err("error: too_old".into()), Ok((204, 6))]);
 }
 
 #[test]
