@@ -4,6 +4,6 @@
 
 **Cause.** A bank asked only its present hub what had become of a pending order.
 
-**Fix.** It asks each hub at which a sending is in doubt, also for the rows that stand in another's way. They still wait while the old hub is away (W46).
+**Fix.** It asks each hub at which a sending is in doubt, also for the rows that stand in another's way. They [still waited](rows-waited-for-a-hub-that-was-left.md) while the old hub was away (W46).
 
 **Test.** `rows_to_one_account_number_go_on_at_a_new_hub_once_the_old_one_answers`.

@@ -275,6 +275,11 @@ impl Lots {
         overdue.is_empty()
     }
 
+    /// That in which its lot came.
+    pub fn history_of(&self, key: &OrderKey) -> Option<u64> {
+        Some(unpack::<(&[u8], u64)>(&self.terms(self.place_of(key)?.0)).1)
+    }
+
     pub fn has(&self, key: &OrderKey) -> bool {
         self.place_of(key).is_some()
     }
@@ -388,7 +393,10 @@ impl Bank {
             self.note_sending(&key, lot.terms.hub.to_owned(), sending.0);
             self.lots.sendings.insert(&lot.number_of(nth), &sending);
             // The directory may lack its [roll](super::rolls), and whoever sends it now must wait for a note.
-            super::payrolls::payroll_of(slip.id).inspect(|_| self.record(&super::log::of_order(&key)));
+            if super::payrolls::payroll_of(slip.id).is_some() {
+                self.record(&super::log::of_order(&key));
+                self.only_rolled.insert(&key, &lot.terms.history);
+            }
         }
     }
 }

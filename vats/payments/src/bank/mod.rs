@@ -215,6 +215,9 @@ pub struct Bank {
     /// Each payroll's name with each name of a ledger that its [rolls] have had, and the address that this first meant.
     #[map(name = "listed_ledgers")]
     listed_ledgers: Map<(String, String), Option<String>>,
+    /// The pending rows that only their rolls have sent, each with the history in which that is so.
+    #[map(name = "only_rolled")]
+    only_rolled: Map<OrderKey, u64>,
     /// What each note of a dated payroll or ID is about, by the time at which it [lapses](lapsing) and the note's ID.
     #[map(name = "lapsing")]
     lapsing: Map<(Time, u64), lapsing::Subject>,
@@ -451,6 +454,7 @@ impl Vat for Bank {
             filed_requests: Map::new(),
             request_floor: lapsing::Floor::default(),
             listed_ledgers: Map::new(),
+            only_rolled: Map::new(),
             noted: Map::new(),
             wants: Map::new(),
             limited: Map::new(),

@@ -202,6 +202,7 @@ impl Bank {
         let (key, terms) = (sent.payment.key(), |it: &Kept| (it.payment.payee.clone(), it.payment.amount));
         let earlier = self.take_up(&key).filter(|it| it.payment.is_open() || it.payment.outcome.is_final());
         self.sendings.remove(&key);
+        self.unroll(&key);
         // Another order under this ID learns its own fate from the escrow.
         let is_another = earlier.as_ref().is_some_and(|it| terms(it) != terms(sent));
         if let Some(first) = earlier.as_ref().filter(|_| is_another && outcome == Outcome::Refunded) {
@@ -308,6 +309,7 @@ impl Bank {
             self.cancelling.remove(key);
             self.unrecorded.remove(&log::of_order(key));
             self.sendings.remove(key);
+            self.unroll(key);
             self.waits.remove(key);
         }
     }
@@ -388,6 +390,7 @@ impl Bank {
         let Payment { id, account, payee, amount, reference, deadline, outcome, .. } = kept.payment.clone();
         let key = kept.payment.key();
         self.spill(&key);
+        self.unroll(&key);
         let stored = self.order(&key).filter(|it| it.payment.outcome != Outcome::Refused);
         self.contest(&kept.payment, stored.as_ref());
         let has_ended = kept.payment.is_open()

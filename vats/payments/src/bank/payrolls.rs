@@ -333,11 +333,13 @@ async fn check_sent_here(bank: Ref<Bank>, pending: &[OrderKey]) -> Result<()> {
     elsewhere.or(unseen.map(|it| it.0)).map_or(Ok(()), |key| Err(may_be_paying(&key)))
 }
 
-/// Each ledger's name under which the payroll has had this row's account number, and each address at which it has paid that.
+/// Each ledger's name under which the payroll has had this row's account number, and each address at which it has paid that
+/// or a roll may yet.
 async fn meanings(bank: Ref<Bank>, row: &Payment) -> Result<Vec<(String, Option<String>)>> {
     let is_pending = |it: &Payment| it.outcome == Outcome::Pending;
     let pending = |bank: &Bank| {
-        Vec::from_iter(bank.namesake_rows(row).into_iter().filter(is_pending).map(|it| it.key()))
+        let is_unplaced = |it: &Payment| is_pending(it) && bank.rolled_to(it).is_none();
+        Vec::from_iter(bank.namesake_rows(row).into_iter().filter(is_unplaced).map(|it| it.key()))
     };
     let elsewhere = bank.read(|bank| {
         Vec::from_iter(pending(bank).into_iter().filter(|key| bank.is_at_another_hub(key)).take(MOST_PROBED))
@@ -345,6 +347,10 @@ async fn meanings(bank: Ref<Bank>, row: &Payment) -> Result<Vec<(String, Option<
     for key in &elsewhere {
         probe(bank, key).await;
     }
+    let rolled = bank.read(|bank| {
+        let placed = |it: Payment| Some((it.payee.ledger.clone(), Some(bank.rolled_to(&it)?)));
+        Vec::from_iter(bank.namesake_rows(row).into_iter().filter(is_pending).filter_map(placed))
+    });
     check_sent_here(bank, &bank.read(pending)).await?;
     // A paid row's ledger is located as its line is read.
     catch_up(bank).await?;
@@ -355,7 +361,7 @@ async fn meanings(bank: Ref<Bank>, row: &Payment) -> Result<Vec<(String, Option<
     });
     let all = Vec::from_iter(paid.iter().flat_map(|(addresses, _)| addresses.iter().copied()));
     join_all(&all).await;
-    let mut meanings = Vec::from_iter(names.into_iter().map(|name| (name, None)));
+    let mut meanings = Vec::from_iter(names.into_iter().map(|name| (name, None)).chain(rolled));
     for (located, payee) in &paid {
         let addresses = addresses_of(payee, located)?;
         meanings.extend(addresses.into_iter().map(|address| (payee.ledger.clone(), Some(address))));

@@ -134,6 +134,18 @@ impl Bank {
         all.map_while(|((its, ledger), address)| (its == payroll).then_some((ledger, address))).collect()
     }
 
+    /// The address of a pending row's ledger, if nothing but its roll has sent it. A lost history may have done so too.
+    pub(super) fn rolled_to(&self, row: &Payment) -> Option<String> {
+        let key = &row.key();
+        self.only_rolled.get(key).or_else(|| self.lots.history_of(key)).filter(|it| *it == incarnation())?;
+        self.listed_ledgers.get(&(payroll_of(&row.id)?.to_owned(), row.payee.ledger.clone()))?
+    }
+
+    /// For a row that is sent by itself, or is no longer pending.
+    pub(super) fn unroll(&mut self, key: &super::OrderKey) {
+        payroll_of(&key.1).inspect(|_| _ = self.only_rolled.remove(key));
+    }
+
     /// The homes of those names that mean what they did for the payroll's earlier rolls.
     fn steady_homes<'a>(&mut self, payroll: &str, found: &'a Found) -> BTreeMap<&'a str, &'a [String]> {
         let mut steady = BTreeMap::new();

@@ -405,36 +405,45 @@ fn what_waits_for_a_silent_hub_ends_as_the_bank_leaves_it() {
     assert_eq!(scheme.audit(&linked.close(0, 1)).len(), 3);
 }
 
+/// If the new hub has the two names the other way round, each row's payee may be the other's.
 #[test]
-#[should_panic = "each waits for the other"]
-fn known_issue_a_payrolls_rows_to_one_account_number_wait_for_the_hub_that_the_bank_has_left() {
-    let mut stalls = 0;
-    for steps in 0..80 {
+fn a_payrolls_rows_to_one_account_number_wait_for_the_hub_that_was_left_only_if_a_name_has_moved() {
+    let mut were_stranded = 0;
+    for (steps, is_swapped) in (0..80).flat_map(|it| [(it, false), (it, true)]) {
         let world = World::new();
-        let linked = Linked::new(&world, 2);
-        let (scheme, north) = (&linked.scheme, linked.scheme.banks[0]);
+        let scheme = Scheme::new(&world);
+        let (north, places) = (scheme.banks[0], if is_swapped { [0, 2, 1] } else { [0, 1, 2] });
+        let (ledgers, banks) = (places.map(|it| scheme.ledgers[it]), places.map(|it| scheme.banks[it]));
+        let other = Centre::new(&world, scheme.directory, ledgers, banks);
+        north.join(scheme.centre.kernel.address_of("hub")).wait().unwrap();
         let rows = [("march/000000000000000a", "south"), ("march/000000000000000b", "west")]
             .map(|(id, to)| Order { may_wait: true, ..order_to(id, to, 1, 5) });
         north.pay_rows(rows.to_vec());
         (0..steps).for_each(|_| _ = world.step());
-        world.cut(linked.centres[0].kernel, scheme.kernels[0]);
+        world.cut(scheme.centre.kernel, scheme.kernels[0]);
         world.advance(Duration::from_secs(2));
-        linked.send_through(0, 1);
+        north.join(other.kernel.address_of("hub")).wait().unwrap();
         world.advance(A_WHILE);
-        let repeat = || rows.clone().map(|row| fate(north.pay_row(row, None).wait()));
-        if repeat() == ["later: under_way"; 2] && scheme.ledgers[0].balance(1).wait().unwrap().held == 0 {
-            if steps % 2 == 0 {
-                world.heal();
-                world.advance(5 * A_WHILE);
-                linked.send_through(0, 0);
-                world.advance(A_WHILE);
-                assert_eq!(repeat(), ["committed"; 2], "{steps}");
-            } else {
-                north.cancel(1, &rows[0].id).wait().unwrap();
-                assert_eq!(repeat(), ["refunded cancelled", "committed"], "{steps}");
-            }
-            stalls += 1;
+        let is_free = scheme.ledgers[0].balance(1).wait().unwrap().held == 0;
+        let is_pending = |row: &Order| {
+            north
+                .payment(1, &row.id, None)
+                .wait()
+                .is_ok_and(|it| it.is_some_and(|it| it.outcome == Outcome::Pending))
+        };
+        if is_free && rows.iter().all(is_pending) {
+            were_stranded += 1;
+            let expected = if is_swapped { "later: under_way" } else { "committed" };
+            assert_eq!(
+                rows.clone().map(|row| fate(north.pay_row(row, None).wait())),
+                [expected; 2],
+                "{steps}"
+            );
+            world.heal();
+            world.advance(5 * A_WHILE);
+            let [_, south, west] = scheme.balances().map(|it| it - OPENING);
+            assert!(south == west && (south == 5 || is_swapped && south == 0), "{steps}: {south}, {west}");
         }
     }
-    assert_eq!(stalls, 0, "each waits for the other");
+    assert!(were_stranded > 1);
 }
