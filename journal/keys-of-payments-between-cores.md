@@ -11,9 +11,19 @@ and a restored bank must give them again from lines alone. These options were we
 | Add the name only when two collide | Which came first is lost in a restore, so the second's commit could take the first's key. |
 | Salt the details' hash with the payer's address | An earlier bank refuses such details, and a dishonest one can copy the salt. |
 | Decline the second offer | Safe, but a sound payment is refunded. An earlier payer's bank gets this. |
-| **Turn it back, to come again with a deadline 1 ms earlier** | No key ever changes, and a line still gives its own. |
+| Turn it back, to come again with a deadline 1 ms earlier | Built first. No key ever changes, and a line still gives its own. |
 
-What is left: if the payee's bank is restored between two equal orders, within their deadline, and the first has not committed, the second takes the first one's key. It is then ignored and expires, or gets the first one's verdict. No money is lost.
+But if the payee's bank was restored between two equal orders, within their deadline, and the first had not committed, the second took the first one's key (E26).
+
+### The origin
+
+So the salt was built after all. Eight bytes from the paying bank's address, its *origin*, follow the details wherever they are stored or hashed. Neither objection holds:
+
+- The origin travels after the letter, where an earlier bank stops reading. That one's verdict then has the hash of the *bare* details, and the payer's bank takes those terms. So does it from a line, after a restore. To offer again on a refusal would have cost each payment a second.
+- A dishonest bank that copies an origin is turned down as before, since a key still belongs to the bank that offered it first.
+
+A bank that has just been upgraded also looks for each offer in its bare form, for 65 minutes, so that one which comes again keeps its key.
+A ledger works out the payee's key from a hold, so a bar names just one payment, even if a verdict's key is all that the bank has left of it (E29).
 
 ## An entry's reference
 
@@ -24,6 +34,16 @@ A note in the ledger's log would carry that time through any restore, but would 
 
 A note of each `RtrId` and its part would let new returns go on after any loss. It needs the directory for each return, a way to prune it, and the old guard all the same for earlier returns.
 So the worker takes the next part only on facts that cannot change, and otherwise refuses with 409. The first guard failed since it counted on the bank's `part_missing` while an earlier part was open.
+
+## A return that an earlier worker rejects
+
+A return's details name both accounts, which a JSON core needs. A worker of 3ff6ef27 declines them unless `RtrChain` has them too (W57). None of these was built.
+
+| Option | Why not |
+|---|---|
+| Add `RtrChain` to the message | It would no longer arrive as it was sent, and an earlier worker at the sender would call its repeat another return |
+| Carry it in a form that the earlier worker ignores | One at the sender would not find its part, and would return the money again |
+| Send it again with no accounts | One message would have two parts, and its core two ends |
 
 ## IDs that are dated at midnight
 

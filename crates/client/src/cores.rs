@@ -48,6 +48,8 @@ pub enum State {
     Released,
     /// It may have been pruned.
     TooOld,
+    /// It may have ended before a restore. Wait for its end, or ask again.
+    Unknown,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug, Serialize, Deserialize)]
@@ -77,6 +79,9 @@ pub struct CorePayment {
     /// A restore has lost them, and the other bank has yet to say whether it has them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_details: bool,
+    /// The code is the payee's core's own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_core: bool,
 }
 
 /// Its `key` and `event` may come again.
@@ -96,6 +101,8 @@ pub struct CoreRow {
     pub deadline: Option<u64>,
     pub code: Option<String>,
     pub reason: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_core: bool,
     pub reference: Option<String>,
     /// How many such rows came just before it with the same ID, direction and other side, as legs of one settlement do.
     pub earlier_legs: Option<u32>,

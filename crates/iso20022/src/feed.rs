@@ -106,7 +106,14 @@ impl Worker {
 
     fn end(&self, row: &CoreRow, state: State) -> String {
         let (code, reason) = (row.code.as_deref(), row.reason.as_deref());
-        let status = Status { state: Some(state), code, reason, id: Some(&row.id), amount: Some(row.amount) };
+        let status = Status {
+            state: Some(state),
+            code,
+            reason,
+            by_core: row.by_core,
+            id: Some(&row.id),
+            amount: Some(row.amount),
+        };
         let about = composed::references(&row.key, row.details.as_ref());
         status.write_as((&lasting_id(&[&row.key, "end"]), row.at), &self.money, &about)
     }

@@ -3,13 +3,13 @@
 use futures::future::{join, join_all};
 use vatkeep_client::{
     cores::{CorePayment, Direction, State, Verdict},
-    payments::{Order, Payee},
+    payments::{Order, Payee, Payment},
 };
 
 use crate::{
     Worker, composed,
     message::{Kind, Message, References},
-    naming::{Claims, too_old},
+    naming::{Claims, may_have_ended, too_old},
     refusal::{Refusal, Result, bank_code},
     status::{self, Status},
     transfer::{Carried, Transfer},
@@ -112,6 +112,7 @@ impl Worker {
     async fn report_verdict(&self, key: &str, state: State, about: &References) -> Result<Reply> {
         match state {
             State::TooOld => Err(too_old()),
+            State::Unknown => Err(may_have_ended()),
             State::Released => {
                 self.report_end(&Box::pin(self.find_by_key(key)).await?.ok_or_else(too_old)?, about)
             }
@@ -171,7 +172,7 @@ impl Worker {
         let order =
             Order { deadline: Some(self.deadline()), details: Some(transfer.details(None)?), ..order };
         let error = match self.core.pay(&order).await {
-            Ok(payment) => return Ok(self.report(&Status::of_outcome(&payment), about)),
+            Ok(payment) => return self.report_outcome(&payment, about).await,
             Err(error) => error,
         };
         // It may be the same transaction under a new header.
@@ -194,6 +195,17 @@ impl Worker {
         Err(error.into())
     }
 
+    /// Only a look-up says whose a refund's code is.
+    async fn report_outcome(&self, payment: &Payment, about: &References) -> Result<Reply> {
+        let mut status = Status::of_outcome(payment);
+        if status.needs_author() {
+            let known = self.core.look_up(&payment.id).await.map_err(|it| Refusal::from(it).in_doubt())?;
+            let own = (Direction::Out, self.account, &payment.code);
+            status.by_core = known.iter().any(|it| it.by_core && (it.direction, it.account, &it.code) == own);
+        }
+        Ok(self.report(&status, about))
+    }
+
     /// To an order, whose sender is to go on until it has one.
     pub(crate) fn report_end(&self, payment: &CorePayment, about: &References) -> Result<Reply> {
         match payment.state {
@@ -211,14 +223,13 @@ impl Worker {
             None => self.find_own(&claims).await?,
         };
         match (found, key) {
+            (Some(CorePayment { state: State::Unknown, .. }), _) => Err(may_have_ended()),
             (Some(payment), _) => Ok(self.report(
                 &Status::of(&payment),
                 &composed::references(&payment.key, payment.details.as_ref()),
             )),
             // An offer's key is one that the bank gave.
             (None, Some(key)) if !key.ends_with("~out") => Err(too_old()),
-            // It may be from any other day.
-            (None, None) if about.day.or(about.creation_day()).is_none() => Err(claims.unknown()),
             (None, _) => {
                 let reason = Some("The bank has no such payment so far. To get its end, send it again.");
                 Ok(self.report(&Status { code: Some("NOOR"), reason, ..Status::default() }, about))

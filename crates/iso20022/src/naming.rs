@@ -20,8 +20,6 @@ use crate::{
 
 /// So many under one ID may not be all.
 const FULL_LIST: usize = 100;
-/// How far back a search for a repeat's first message goes. A repeat's header may be days later than its settlement date.
-const REPEAT_DAYS: u64 = 9;
 
 /// What a message says of the payment that it is about, besides its references.
 #[derive(Clone, Default)]
@@ -111,6 +109,12 @@ pub fn too_old() -> Refusal {
     Refusal::new(410, "DT01", "the bank has pruned or lost that payment, so it cannot say how it ended")
 }
 
+pub fn may_have_ended() -> Refusal {
+    Refusal::for_now(
+        "the bank was restored or has pruned, and cannot tell yet whether that payment has ended",
+    )
+}
+
 /// For what cannot be decided without a payment's message.
 pub fn lacks_message(payment: &CorePayment, advice: &str) -> Refusal {
     match payment.awaits_details {
@@ -134,31 +138,25 @@ impl Worker {
         }
     }
 
-    /// The bank keeps only a payment's first header, and a repeat may have had another. So that alone denies no payment.
+    /// It denies a payment only on a settlement date, which no header tells. And the bank keeps only a payment's first header,
+    /// while a repeat may have had another.
     pub(crate) async fn find_own(&self, claims: &Claims<'_>) -> Result<Option<CorePayment>> {
         let (found, said) = (self.find(claims, Direction::Out, |_| true).await?, &claims.references);
         let references = References { message: None, created: None, ..said.clone() };
-        if found.is_some() || references == *said || references.identity().is_none() {
-            return Ok(found);
-        }
-        let (days, why) = match said.day {
-            Some(_) => (
-                claims.days(),
-                "that identifier and date first came with another `GrpHdr`; leave out `OrgnlGrpInf`, or give the first",
-            ),
-            None => {
-                let last = *claims.days().end();
-                (
-                    last.saturating_sub(REPEAT_DAYS)..=last,
-                    "that identifier first came with another `GrpHdr`; give its `IntrBkSttlmDt`",
-                )
+        let why = match (found, said.day) {
+            (Some(found), _) => return Ok(Some(found)),
+            (None, None) => {
+                "no payment of the days that were searched fits, but one of another may; give its `IntrBkSttlmDt`"
             }
+            _ if references == *said || references.identity().is_none() => return Ok(None),
+            _ => match self.find(&Claims { references, ..claims.clone() }, Direction::Out, |_| true).await? {
+                None => return Ok(None),
+                Some(_) => {
+                    "a payment with that identifier and date first came with another `GrpHdr`; leave out `OrgnlGrpInf`, or give the first"
+                }
+            },
         };
-        // Every ID of a pruned day is too old, whether or not it was used.
-        let is_kept = |it: &CorePayment| it.state != State::TooOld;
-        let other =
-            self.find_in(days, &Claims { references, ..claims.clone() }, Direction::Out, is_kept).await?;
-        other.map_or(Ok(None), |_| Err(Refusal::new(409, "NARR", format!("a payment with {why}"))))
+        Err(Refusal::new(409, "NARR", why))
     }
 
     /// The pacs.008 in that direction which those claims name, of those that are wanted.
@@ -168,20 +166,10 @@ impl Worker {
         direction: Direction,
         is_wanted: impl Fn(&CorePayment) -> bool,
     ) -> Result<Option<CorePayment>> {
-        self.find_in(claims.days(), claims, direction, is_wanted).await
-    }
-
-    async fn find_in(
-        &self,
-        days: RangeInclusive<u64>,
-        claims: &Claims<'_>,
-        direction: Direction,
-        is_wanted: impl Fn(&CorePayment) -> bool,
-    ) -> Result<Option<CorePayment>> {
         if claims.references.identity().is_none() {
             return Err(Refusal::malformed("it needs an `OrgnlTxId`, `OrgnlUETR` or `OrgnlMsgId`"));
         }
-        let ids = Vec::from_iter(days.flat_map(|day| claims.references.payment_ids(Day(day))));
+        let ids = Vec::from_iter(claims.days().flat_map(|day| claims.references.payment_ids(Day(day))));
         let lists = try_join_all(ids.iter().map(|id| self.core.look_up(id))).await?;
         // The bank lists its own first.
         if direction == Direction::In && lists.iter().any(|it| it.len() >= FULL_LIST) {

@@ -99,7 +99,7 @@ impl Worker {
         let (bank, claims) = (transfer.receiver(&self.settings.agents)?, Claims::read(&transfer.message)?);
         let is_wanted = |it: &CorePayment| {
             it.direction == Direction::In
-                && matches!(it.state, State::Accepted | State::Committed)
+                && matches!(it.state, State::Accepted | State::Committed | State::Unknown)
                 && (it.bank.is_empty() || bank.is_none_or(|bank| bank == it.bank))
         };
         let found = match key {
@@ -107,8 +107,10 @@ impl Worker {
             None => self.find(&claims, Direction::In, is_wanted).await?,
         };
         match found {
-            // A restored bank has only its core's verdict on it.
-            Some(first) if first.bank.is_empty() => Err(Refusal::for_now("that payment is under way")),
+            // A restored bank may have only its core's verdict on it.
+            Some(first) if first.bank.is_empty() || first.state == State::Unknown => {
+                Err(Refusal::for_now("that payment is under way"))
+            }
             Some(first) => Ok(first),
             None if key.is_some() => Err(Refusal::unfit(
                 "NOOR",

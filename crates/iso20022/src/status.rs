@@ -41,8 +41,9 @@ fn is_iso_code(code: &str) -> bool {
 /// The two elements that can hold a reason's code, and how many characters each takes.
 const PLACES: [(&str, usize); 2] = [("Rsn/Cd", 4), ("Rsn/Prtry", 35)];
 
-/// The element that has a code, the code there, and its text. The bank and the escrow always give a reason with theirs.
-fn read_reason<'a>(code: &'a str, reason: Option<&'a str>) -> (&'static str, &'a str, String) {
+/// The element that has a code, the code there, and its text. A bank of 3ff6ef27 does not say which are a core's,
+/// but its own and the escrow's always have a reason.
+fn read_reason<'a>(code: &'a str, reason: Option<&'a str>, by_core: bool) -> (&'static str, &'a str, String) {
     let (first, rest) = reason.and_then(|it| it.split_once('\n')).unwrap_or_default();
     for (path, most) in PLACES {
         let spelt = first.strip_prefix(path).and_then(|it| it.strip_prefix(' '));
@@ -51,7 +52,7 @@ fn read_reason<'a>(code: &'a str, reason: Option<&'a str>) -> (&'static str, &'a
         }
     }
     let text = reason.unwrap_or_default();
-    match iso_code(code).filter(|_| reason.is_some()) {
+    match iso_code(code).filter(|_| reason.is_some() && !by_core) {
         Some(iso) => (PLACES[0].0, iso, format!("{code}: {text}")),
         None => (PLACES[usize::from(!is_iso_code(code))].0, code, text.to_owned()),
     }
@@ -62,7 +63,7 @@ fn write_reason(path: &str, whole: &str, text: &str) -> Verdict {
     let whole = &whole.replace('\n', " ");
     let code = &whole[..whole.floor_char_boundary(MOST_CODE_BYTES)];
     let plain = declined(String::new(), code, text);
-    let (read_path, read_code, _) = read_reason(code, Some(text));
+    let (read_path, read_code, _) = read_reason(code, Some(text), false);
     if (read_path, read_code) == (path, whole) {
         plain
     } else {
@@ -85,14 +86,15 @@ pub struct Status<'a> {
     pub state: Option<State>,
     pub code: Option<&'a str>,
     pub reason: Option<&'a str>,
+    pub by_core: bool,
     pub id: Option<&'a str>,
     pub amount: Option<i64>,
 }
 
 impl<'a> Status<'a> {
-    pub fn of(CorePayment { state, id, amount, code, reason, .. }: &'a CorePayment) -> Self {
+    pub fn of(CorePayment { state, id, amount, code, reason, by_core, .. }: &'a CorePayment) -> Self {
         let (code, reason) = (code.as_deref(), reason.as_deref());
-        Self { state: Some(*state), code, reason, id: Some(id), amount: Some(*amount) }
+        Self { state: Some(*state), code, reason, by_core: *by_core, id: Some(id), amount: Some(*amount) }
     }
 
     pub fn of_outcome(Payment { outcome, id, amount, code, reason, .. }: &'a Payment) -> Self {
@@ -101,7 +103,13 @@ impl<'a> Status<'a> {
             PaymentOutcome::Refunded => Some(State::Released),
             _ => None,
         };
-        Self { state, code: code.as_deref(), reason: reason.as_deref(), id: Some(id), amount: Some(*amount) }
+        let (code, reason) = (code.as_deref(), reason.as_deref());
+        Self { state, code, reason, by_core: false, id: Some(id), amount: Some(*amount) }
+    }
+
+    /// Whether it would be written otherwise if its code were a core's.
+    pub fn needs_author(&self) -> bool {
+        self.code.is_some_and(|it| read_reason(it, self.reason, true) != read_reason(it, self.reason, false))
     }
 
     pub fn write(&self, money: &Money, about: &References) -> String {
@@ -124,7 +132,7 @@ impl<'a> Status<'a> {
                 out.leaf("TxSts", status);
                 if let Some(code) = code {
                     out.nest("StsRsnInf", |out| {
-                        let (path, shown, text) = read_reason(code, self.reason);
+                        let (path, shown, text) = read_reason(code, self.reason, self.by_core);
                         out.prose(path, shown, 35);
                         pieces(&text, 105).for_each(|it| out.leaf("AddtlInf", it));
                     });

@@ -27,7 +27,7 @@ class _Explained(_Told, total=False):
     details: Details
 
 
-State = Literal["offered", "accepted", "declined", "committed", "released", "too_old"]
+State = Literal["offered", "accepted", "declined", "committed", "released", "too_old", "unknown"]
 
 
 class CorePayment(_Explained):

@@ -141,7 +141,7 @@ async fn banks(shop: &mut Workshop) -> (Process, [Bank; 3]) {
 }
 
 #[tokio::test]
-async fn a_payment_that_has_yet_to_come_is_not_taken_for_one_of_a_pruned_day() {
+async fn an_inquiry_with_no_date_neither_denies_a_pruned_payment_nor_calls_an_unsent_one_pruned() {
     let mut shop = Workshop::new();
     let (_network, [mut north, ..]) = banks(&mut shop).await;
     north.restart_with(&shop, &["--deadline", "3"]).await;
@@ -158,7 +158,9 @@ async fn a_payment_that_has_yet_to_come_is_not_taken_for_one_of_a_pruned_day() {
     let header = "<TxInf><OrgnlGrpInf><OrgnlMsgId>later</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>\
         <OrgnlCreDtTm>2026-03-07T10:00:00Z</OrgnlCreDtTm></OrgnlGrpInf>";
     let undated = INQUIRY.replace("<IntrBkSttlmDt>2026-03-02</IntrBkSttlmDt>", "").replace("<TxInf>", header);
-    assert_eq!(north.post(&undated.replace("rent-1", "rent-9")).await, "200 PDNG NOOR");
+    for id in ["rent-1", "rent-9"] {
+        assert_eq!(north.post(&undated.replace("rent-1", id)).await, "409 NARR");
+    }
 }
 
 #[tokio::test]
@@ -199,13 +201,14 @@ async fn each_message_moves_money_once_and_says_only_what_is_so() {
     assert_eq!(north.post(INQUIRY).await, "200 ACSC");
     let resent = "<TxInf><OrgnlGrpInf><OrgnlMsgId>resent</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>";
     assert_eq!(north.post(&INQUIRY.replace("<TxInf>", resent)).await, "409 NARR");
-    for day in ["02", "06"] {
+    for day in ["02", "06", "31"] {
         let header = resent
             .replace("</OrgnlG", &format!("<OrgnlCreDtTm>2026-03-{day}T10:00:00Z</OrgnlCreDtTm></OrgnlG"));
         let undated =
             INQUIRY.replace("<IntrBkSttlmDt>2026-03-02</IntrBkSttlmDt>", "").replace("<TxInf>", &header);
         assert_eq!(north.post(&undated).await, "409 NARR");
-        assert_eq!(north.post(&undated.replace("rent-1", "rent-9")).await, "200 PDNG NOOR");
+        let dated = INQUIRY.replace("<TxInf>", &header);
+        assert_eq!(north.post(&dated.replace("rent-1", "rent-9")).await, "200 PDNG NOOR");
     }
     assert_eq!(north.post(&INQUIRY.replace("invoice-17", "another")).await, "200 PDNG NOOR");
     assert_eq!(south.post(INQUIRY).await, "200 PDNG NOOR");
@@ -374,6 +377,36 @@ async fn a_rejected_return_is_not_paid_after_a_restore_has_given_its_part_to_ano
     south.has(4500).await;
 }
 
+#[tokio::test]
+async fn a_cores_own_code_comes_as_it_was_given_and_no_restore_makes_its_offer_pending_again() {
+    let mut shop = Workshop::new();
+    let (_network, [mut north, south, _]) = banks(&mut shop).await;
+    north.restart_with(&shop, &["--deadline", "3000"]).await;
+    let decline = async {
+        let key = between(&south.next("offered").await, "key=\"", "\"").to_owned();
+        south.at.ok("backup south.backup").await;
+        let verdicts = json!([{"key": key, "code": "account_closed", "reason": "since May"}]);
+        south.at.ok(format!("call {} answer '{verdicts}'", south.core)).await;
+        key
+    };
+    let ((_, answer), key) = tokio::join!(north.ask("/messages", Some(PAYMENT), SECRET), decline);
+    let ends = [north.next("released").await, south.next("released").await];
+    for message in ends.into_iter().chain([answer, north.ask("/messages", Some(INQUIRY), SECRET).await.1]) {
+        assert!(message.contains("<Prtry>account_closed</Prtry>"), "{message}");
+    }
+
+    let _restored = south.restore(&mut shop, "south.backup").await;
+    south.has(0).await;
+    let path = format!("/messages?key={key}");
+    assert_eq!(gist(&south.ask(&path, Some(INQUIRY), SECRET).await), "503 AB07");
+    eventually("the payer's bank has told it again", async || {
+        let answer = gist(&south.ask(&path, Some(VERDICT), SECRET).await);
+        assert!(answer == "503 AB07" || answer.starts_with("200 RJCT"), "{answer}");
+        answer != "503 AB07"
+    })
+    .await;
+}
+
 /// Each field that an inquiry can give, as it is in the example and as it is not.
 const CLAIMS: [[&str; 3]; 9] = [
     ["<OrgnlGrpInf><OrgnlMsgId>#</OrgnlMsgId>", "message-1", "message-2"],
@@ -382,7 +415,11 @@ const CLAIMS: [[&str; 3]; 9] = [
     ["<OrgnlInstrId>#</OrgnlInstrId>", "NOTPROVIDED", "order-1"],
     ["<OrgnlEndToEndId>#</OrgnlEndToEndId><OrgnlTxId>rent-1</OrgnlTxId>", "NOTPROVIDED", "invoice-18"],
     ["<InstdAgt><FinInstnId><BICFI>#</BICFI></FinInstnId></InstdAgt>", "SOUTFRPP", "WESTIE2D"],
-    [r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">#</IntrBkSttlmAmt>"#, "45.0", "45.01"],
+    [
+        r#"<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">#</IntrBkSttlmAmt><IntrBkSttlmDt>2026-03-02</IntrBkSttlmDt>"#,
+        "45.0",
+        "45.01",
+    ],
     ["<DbtrAgt><FinInstnId><BICFI>#</BICFI></FinInstnId></DbtrAgt>", "NORTDEFFXXX", "ELSEDEFF"],
     ["<CdtrAcct><Id><IBAN>#</IBAN></Id></CdtrAcct></OrgnlTxRef>", "FR1420041010050500013M02606", "FR76300"],
 ];
@@ -423,6 +460,8 @@ async fn a_payment_is_named_only_by_what_is_true_of_it_and_each_entry_has_its_ow
             _ => "200 ACSC",
         };
         assert_eq!(north.post(&inquiry).await, expected, "{wrong}");
+        let undated = inquiry.replace("<IntrBkSttlmDt>2026-03-02</IntrBkSttlmDt>", "");
+        assert_eq!(north.post(&undated).await, expected.replace("200 PDNG NOOR", "409 NARR"), "{wrong}");
     }
 
     // Two accounts pay under one ID, and each is paid back.

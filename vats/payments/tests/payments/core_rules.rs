@@ -118,6 +118,29 @@ fn a_core_can_decline_a_return_with_any_code() {
 }
 
 #[test]
+fn both_banks_say_whether_a_refunds_code_is_the_cores_own() {
+    let by_core = |answer: &dyn std::fmt::Debug| format!("{answer:?}").contains("by_core: true");
+    for (id, is_declined) in [("declined", true), ("frozen", false)] {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        cores.scheme.ledgers[1].freeze(ACCOUNT, None).wait().unwrap();
+        let order = cores.order(id, "Bo", 100);
+        let call = cores.books[0].core.pay(&order);
+        world.run();
+        cores.books[1].read(&world);
+        for verdict in cores.books[1].verdicts.values_mut().filter(|_| is_declined) {
+            (verdict.code, verdict.reason) = (Some("frozen".into()), Some("since May".into()));
+        }
+        assert_eq!(fate(cores.finish(call)), "refunded frozen");
+        cores.check();
+        for books in &cores.books {
+            let found = books.core.look_up(id).wait().unwrap();
+            assert_eq!([by_core(&found), by_core(&books.ends)], [is_declined; 2], "{id}");
+        }
+    }
+}
+
+#[test]
 fn a_restored_bank_fetches_the_details_of_a_return_that_no_core_was_offered() {
     for bank in [0, 2] {
         let world = World::new();
@@ -146,15 +169,17 @@ fn a_return_of_a_return_does_not_carry_that_ones_data() {
     assert_eq!(cores.look_up(1, &again.id), [(State::Committed, Some(expected))]);
 }
 
-/// Whatever is restored, pruned or deployed anew, and whoever is away meanwhile.
+/// Whatever is restored, pruned or deployed anew, and whoever is away meanwhile. The deadline may be past or far.
 #[test]
 fn no_answer_about_a_payment_that_has_ended_says_less_unless_it_says_that_it_does_not_know() {
-    for (fault, bank, payee) in (0..4).flat_map(|it| [(it, 0, "Bo"), (it, 1, "Bo"), (it, 0, "Nobody")]) {
+    let cases = (0..4).flat_map(|it| [(it, 0, "Bo"), (it, 1, "Bo"), (it, 0, "Nobody"), (it, 1, "Nobody")]);
+    for ((fault, bank, payee), seconds) in cases.flat_map(|it| [(it, 10), (it, 3000)]) {
         let world = World::new();
         let mut cores = Cores::new(&world);
         let Scheme { kernels, centre, ledgers, .. } = cores.scheme;
         let mut backup = world.backup(kernels[bank]);
-        let call = cores.books[0].core.pay(cores.order("p", payee, 100));
+        let deadline = Some(world.now() + seconds * SECOND);
+        let call = cores.books[0].core.pay(Order { deadline, ..cores.order("p", payee, 100) });
         world.run();
         if fault == 1 {
             backup = world.backup(kernels[bank]);
@@ -181,13 +206,21 @@ fn no_answer_about_a_payment_that_has_ended_says_less_unless_it_says_that_it_doe
                 _ => core.answer(Vec::from_iter(cores.books[1].verdicts.values().cloned())).wait(),
             };
             let states = states.map_err(code);
-            let is_unknown =
-                states == Ok(vec![State::TooOld]) || !is_healed && states == Err("later: unavailable".into());
+            let is_unknown = states == Ok(vec![State::TooOld])
+                || !is_healed && states == Err("later: unavailable".into())
+                || end == State::Released
+                    && (seconds > 10 || !is_healed)
+                    && format!("{states:?}") == "Ok([Unknown])";
             assert!(
                 states == Ok(vec![end]) || is_unknown,
-                "{states:?}: {fault}, {bank}, {payee}, {is_healed}"
+                "{states:?}: {fault}, {bank}, {payee}, {seconds}, {is_healed}"
             );
-            if bank == 0 && is_healed {
+            for key in cores.books[bank].ends.keys() {
+                let state = core.look_up_key(key).wait().ok().flatten().map(|it| it.state);
+                let is_open = matches!(state, Some(State::Offered | State::Accepted | State::Declined));
+                assert!(!is_open, "{state:?}: {fault}, {bank}, {payee}, {seconds}, {is_healed}");
+            }
+            if bank == 0 && is_healed && (fault != 2 || seconds == 10) {
                 // A refund's part may be gone too.
                 assert!(core.returns("p", None).wait().unwrap().restored.is_some(), "{fault}");
             }
@@ -302,6 +335,31 @@ fn entries_keep_their_earlier_references_until_a_later_worker_asks_and_no_restor
 }
 
 #[test]
+fn no_worker_is_told_a_time_of_the_upgrade_that_a_restore_can_move() {
+    for steps in [0, 4, 8, 16, 32, 64] {
+        let world = crate::left_by_0_6::sandboxed();
+        let cores = Cores::with_earlier(&world, 0);
+        let (scheme, core) = (&cores.scheme, cores.books[0].core);
+        cores.upgrade(0);
+        world.advance(A_WHILE);
+        let (backups, first) = (scheme.back_up(NORTH), core.upgraded());
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(scheme.kernels[0], scheme.directory);
+        world.advance(SECOND);
+        let second = core.upgraded();
+        world.advance(SECOND);
+        let told = Vec::from_iter([first, second].iter().filter_map(|it| it.poll()?.ok()));
+        world.restore(scheme.kernels[0], &backups[0].1);
+        world.heal();
+        world.advance(A_WHILE);
+        let time = core.upgraded().wait().unwrap();
+        assert!(told.iter().all(|it| *it == time), "{steps}: {told:?}, and then {time:?}");
+        scheme.restore(&backups);
+        assert_eq!(core.upgraded().wait(), Ok(time), "{steps}");
+    }
+}
+
+#[test]
 fn a_short_keep_for_refuses_no_new_id_that_is_dated_at_its_days_start() {
     let world = World::new();
     let mut cores = Cores::new(&world);
@@ -401,20 +459,4 @@ fn no_loop_over_payments_with_details_passes_a_small_limit() {
     world.advance(HOUR);
     (0..2).for_each(|bank| cores.scheme.prune_bank(bank));
     assert_eq!([cores.look_up(0, "rent"), cores.look_up(1, "tax")], [[], []]);
-}
-
-#[test]
-#[should_panic = "it was not offered under a key of its own"]
-fn known_issue_an_equal_order_takes_the_key_of_an_offer_that_a_restore_lost() {
-    let world = World::new();
-    let mut cores = Cores::new(&world);
-    cores.scheme.ledgers[2].open_accounts(ACCOUNT, 1, 0, Some(true)).wait().unwrap();
-    let backups = cores.scheme.back_up(SOUTH);
-    let order = Order { deadline: Some(cores.scheme.in_an_hour()), ..cores.order("p", "Nobody", 100) };
-    assert_eq!(cores.pay(&order), "refunded ac01");
-    cores.check();
-    cores.scheme.restore(&backups);
-    _ = cores.scheme.banks[2].pay(&order);
-    cores.work(5);
-    assert_eq!(cores.books[1].verdicts.len(), 2, "it was not offered under a key of its own");
 }

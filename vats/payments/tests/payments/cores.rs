@@ -59,7 +59,21 @@ pub(super) struct Cores<'w> {
 
 impl<'w> Cores<'w> {
     pub fn new(world: &'w World) -> Self {
-        let scheme = Scheme::new(world);
+        Self::of(Scheme::new(world))
+    }
+
+    /// That bank runs 3ff6ef27.
+    pub fn with_earlier(world: &'w World, bank: usize) -> Self {
+        let earlier = &include_bytes!("../3ff6ef27/bank.wasm")[..];
+        Self::of(Scheme::with_modules(world, [0, 1, 2].map(|it| (it == bank).then_some(earlier))))
+    }
+
+    pub fn upgrade(&self, bank: usize) {
+        self.scheme.world.upgrade(self.scheme.kernels[bank], "bank", bank::run, ()).unwrap();
+    }
+
+    fn of(scheme: Scheme<'w>) -> Self {
+        let world = scheme.world;
         let books = [0, 1].map(|it| {
             scheme.ledgers[it].open_accounts(ACCOUNT, 1, 0, Some(true)).wait().unwrap();
             scheme.banks[it].use_core(ACCOUNT).wait().unwrap();

@@ -10,6 +10,7 @@ mod history;
 mod hub_rules;
 mod hub_sizes;
 mod hubs;
+mod identities;
 mod left_by_0_6;
 mod left_by_0_7;
 mod losses;
@@ -109,11 +110,20 @@ impl<'w> Centre<'w> {
 
 impl<'w> Scheme<'w> {
     fn new(world: &'w World) -> Self {
+        Self::with_modules(world, [None; 3])
+    }
+
+    /// A bank with no module runs today's code.
+    fn with_modules(world: &'w World, modules: [Option<&'static [u8]>; 3]) -> Self {
         let ([directory], kernels) = (world.kernels(), world.kernels());
         world.deploy::<settlement::Directory>(directory, "directory", settlement::directory::run, ());
         let ledgers = kernels.map(|kernel| open_ledger(world, directory, kernel, "EUR"));
         let banks = [0, 1, 2].map(|it| {
-            let bank = world.deploy::<Bank>(kernels[it], "bank", bank::run, (ledgers[it].reference(),));
+            let args = (ledgers[it].reference(),);
+            let bank = match modules[it] {
+                Some(module) => world.deploy::<Bank>(kernels[it], "bank", module, args),
+                None => world.deploy::<Bank>(kernels[it], "bank", bank::run, args),
+            };
             bank.set_aliases(vec![alias(HOLDERS[it].0, 1, HOLDERS[it].1)]).wait().unwrap();
             bank
         });

@@ -1,7 +1,7 @@
 //! The deadline of a payment with details, whose reference is `HASH~DEADLINE~details`.
 //!
 //! A bank may call such a payment off only if it can never commit, through any escrow, and whatever any clock says later. So it
-//! has the ledger *bar* that ID with that deadline and hash. A bar shuts out nothing else, so a wrong clock does no lasting harm.
+//! has the ledger *bar* that ID with that deadline and those terms. A bar shuts out nothing else, so a wrong clock does no lasting harm.
 //!
 //! A bank before version 0.8 has the ledger [pass] all deadlines up to its clock's time, by the floor of its [lines](super::dates).
 //! No one knows all that was called off on that word, so it stands for good. A later bank stops it from rising, and *exempts* each new
@@ -9,7 +9,11 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Act, Ledger, dates::balance_after, share::PackedShare};
+use super::{
+    Act, Ledger,
+    dates::balance_after,
+    share::{PackedShare, Unread},
+};
 use crate::{
     Cause,
     cause::Reason,
@@ -21,9 +25,8 @@ use crate::{
 const ENDING: &str = "~details";
 const MOST_BARRED: usize = 1000;
 
-/// A deadline, an ID, and the low half of the details' hash or else [`ANY_HASH`].
+/// A deadline, an ID, and the [number](key_of) of one payment or else an account, for all that debit it.
 pub(super) type Bar = (Time, String, u64);
-const ANY_HASH: u64 = 0;
 
 /// Every deadline up to either time is barred.
 #[record(compact)]
@@ -81,16 +84,20 @@ fn last_number(text: &[u8]) -> Option<u64> {
     str::from_utf8(text.rsplit(|byte| *byte == b'~').next()?).ok()?.parse().ok()
 }
 
-/// The low half, for a share that has a deadline.
-fn hash_of(share: &PackedShare) -> Option<u64> {
-    let digits = share.shown_bytes().rsplit(|byte| *byte == b'~').nth(2)?.last_chunk::<16>()?;
-    u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+/// The last number of the key by which its payee's bank knows it, which is all that is left of an offer that this has lost.
+fn key_of(share: &PackedShare, Time(deadline): Time) -> Option<u64> {
+    let shown = Unread(share.shown_bytes()).shown()?;
+    let payer = share.debits().next().map(|it| it.account).or(shown.payer.map(|it| it.1))?;
+    let hash = u128::from_str_radix(str::from_utf8(shown.reference?.get(..32)?).ok()?, 16).ok()?;
+    let terms = [payer, share.moves[0].amount.unsigned_abs(), (hash >> 64) as u64, hash as u64, deadline];
+    let key = blake3::hash(terms.map(u64::to_le_bytes).as_flattened());
+    key.as_bytes()[8..].first_chunk().copied().map(u64::from_be_bytes)
 }
 
 fn bars_of(payments: &[(String, Time, u64)]) -> Result<Vec<Bar>> {
     ensure!(payments.len() <= MOST_BARRED, "name at most {MOST_BARRED} payments in one call");
-    let bar = |(id, deadline, hash): &(String, Time, u64)| {
-        check_id(id).map(|()| (*deadline, Id::of(id).to_string(), *hash))
+    let bar = |(id, deadline, number): &(String, Time, u64)| {
+        check_id(id).map(|()| (*deadline, Id::of(id).to_string(), *number))
     };
     payments.iter().map(bar).collect()
 }
@@ -108,12 +115,16 @@ impl Ledger {
     #[inline(never)]
     fn has_passed(&self, deadline: Time, share: &PackedShare) -> bool {
         let Floors { passed, pruned } = self.deadlines.floors();
-        let bar = |hash| (deadline, share.id.to_string(), hash);
-        let is_exempt = || hash_of(share).is_some_and(|hash| self.deadlines.exemptions.contains(&bar(hash)));
+        let (bar, key) = (|number| (deadline, share.id.to_string(), number), key_of(share, deadline));
+        let is_exempt = || key.is_some_and(|key| self.deadlines.exemptions.contains(&bar(key)));
         passed.map_or(deadline < self.line_time(), |passed| {
             deadline < now() || deadline <= passed && !is_exempt()
         }) || deadline <= pruned
-            || hash_of(share).into_iter().chain([ANY_HASH]).any(|hash| self.deadlines.has_bar(&bar(hash)))
+            || share
+                .debits()
+                .map(|it| it.account)
+                .chain(key)
+                .any(|number| self.deadlines.has_bar(&bar(number)))
     }
 
     pub(super) fn bar(&mut self, payments: &[(String, Time, u64)]) -> Result<()> {

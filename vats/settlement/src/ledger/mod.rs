@@ -741,7 +741,7 @@ impl Ledger {
         deadlines::pass(this, account).await
     }
 
-    /// For that vat. No payment with one of these IDs, its deadline and the low half of its hash (zero for any) gets a hold any
+    /// For that vat. No payment with one of these IDs, its deadline and its key or its debited account gets a hold any
     /// more, whatever is restored. Returns whether each ID has one with that deadline already.
     pub async fn bar_payments(this: Ref<Self>, payments: Vec<(String, Time, u64)>) -> Result<Vec<bool>> {
         this.update(|ledger| ledger.bar(&payments))?;

@@ -386,6 +386,12 @@ fn a_silent_member_that_joins_a_roll_call_after_its_end_holds_up_no_recovery() {
 const DAY_MS: i64 = 24 * 3600 * 1000;
 const HASH: u64 = 5;
 
+/// As a bank names a swap of 1 with that hash.
+fn name_of(id: &str, deadline: Time, hash: u64) -> (String, Time, u64) {
+    let key = blake3::hash([1, 1, 0, hash, deadline.0].map(u64::to_le_bytes).as_flattened());
+    (id.to_owned(), deadline, u64::from_be_bytes(key.as_bytes()[8..16].try_into().unwrap()))
+}
+
 impl<'w> Market<'w> {
     fn with_deadline(&self, id: &str, deadline: Time) -> Settlement {
         Settlement { reference: Some(format!("{HASH:032x}~{}~details", deadline.0)), ..self.swap(id, 1) }
@@ -407,7 +413,7 @@ fn a_bar_under_a_fast_clock_stops_its_own_payment_for_good_and_no_other() {
     world.run();
     world.skew_clock(market.banks[1], DAY_MS);
     let bars = [("x", deadline), ("held", deadline), ("held", Time(5)), ("y", deadline)];
-    let are_held = ledger.bar_payments(bars.map(|(id, it)| (id.to_owned(), it, 0)).to_vec()).wait();
+    let are_held = ledger.bar_payments(bars.map(|(id, it)| name_of(id, it, HASH)).to_vec()).wait();
     assert_eq!(are_held, Ok(vec![false, true, false, false]));
     world.skew_clock(market.banks[1], 0);
     for id in ["x", "y"] {
@@ -422,15 +428,22 @@ fn a_bar_with_a_hash_stops_only_the_payment_with_that_hash() {
     let world = World::new();
     let market = Enrolled::new(&world);
     let (deadline, backups) = (world.now() + Duration::from_secs(3000), back_up(&world, &market.banks[1..]));
-    market.ledgers[1]
-        .bar_payments(["x", "y"].map(|id| (id.to_owned(), deadline, 7)).to_vec())
-        .wait()
-        .unwrap();
+    market.ledgers[1].bar_payments(["x", "y"].map(|id| name_of(id, deadline, 7)).to_vec()).wait().unwrap();
     restore(&world, &backups);
     for (id, hash, code) in [("x", 7, Some(Cause::Declined)), ("y", 8, None)] {
-        let reference = Some(format!("{:016x}{hash:016x}~{}~details", 9, deadline.0));
+        let reference = Some(format!("{hash:032x}~{}~details", deadline.0));
         let settlement = Settlement { reference, ..market.swap(id, 1) };
         assert_eq!(market.escrow.settle(settlement).wait().unwrap().code, code);
+    }
+}
+
+#[test]
+fn a_bar_with_an_account_stops_only_what_debits_that() {
+    for (bank, account, code) in [(0, 1, Some(Cause::Declined)), (0, 2, None), (1, 1, None), (1, 2, None)] {
+        let world = World::new();
+        let (market, deadline) = (Enrolled::new(&world), world.now() + Duration::from_secs(3000));
+        market.ledgers[bank].bar_payments(vec![("x".into(), deadline, account)]).wait().unwrap();
+        assert_eq!(market.code_with_deadline("x", deadline), code, "{bank}, {account}");
     }
 }
 
@@ -440,10 +453,7 @@ fn a_pruned_bar_still_stops_its_payment_when_the_clock_is_set_back() {
     let market = Enrolled::new(&world);
     let (deadline, backups) = (world.now(), back_up(&world, &market.banks[1..]));
     market.ledgers[1].exempt_payments(vec![]).wait().unwrap();
-    market.ledgers[1]
-        .bar_payments(["x", "y"].map(|id| (id.to_owned(), deadline, 0)).to_vec())
-        .wait()
-        .unwrap();
+    market.ledgers[1].bar_payments(["x", "y"].map(|id| name_of(id, deadline, HASH)).to_vec()).wait().unwrap();
     for _ in 0..2 {
         world.advance(A_WHILE);
         market.prune_all();
@@ -462,7 +472,7 @@ fn a_ledger_that_a_fast_clock_has_shut_takes_each_payment_that_its_bank_exempts(
     let (ledger, backups) = (market.ledgers[1], back_up(&world, &market.banks[1..]));
     let (before, deadline) = (world.now(), world.now() + Duration::from_secs(3000));
     let code_if_exempt = |id: &str| {
-        assert!(ledger.exempt_payments(vec![(id.to_owned(), deadline, HASH)]).wait().unwrap() > deadline);
+        assert!(ledger.exempt_payments(vec![name_of(id, deadline, HASH)]).wait().unwrap() > deadline);
         market.code_with_deadline(id, deadline)
     };
     for round in ["first", "second"] {
@@ -604,7 +614,7 @@ fn an_order_that_was_given_up_under_a_fast_clock_stays_so_when_its_ledger_takes_
     world.skew_clock(market.banks[0], DAY_MS);
     assert!(ledger.pass_deadlines(1).wait().unwrap() > deadline && market.open_holds(0) == 0);
     world.skew_clock(market.banks[0], 0);
-    ledger.exempt_payments(vec![("y".into(), deadline, HASH)]).wait().unwrap();
+    ledger.exempt_payments(vec![name_of("y", deadline, HASH)]).wait().unwrap();
     world.heal();
     let outcome = settling.wait().unwrap().outcome;
     assert_eq!(outcome, Outcome::Refunded, "it was paid after its deadline had been passed");

@@ -5,7 +5,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Clearing, ClearingCalls, clearing, identity::Terms};
+use super::{Clearing, ClearingCalls, Direction, clearing, identity::Terms};
 use crate::{
     PATIENCE, Page, answer, answer_if_served,
     bank::{Bank, THE_LEDGER, funds},
@@ -15,13 +15,11 @@ use crate::{
 /// The ledger's limit.
 pub(super) const MOST_BARRED: usize = 1000;
 
-/// An ID, a deadline, and the low half of the details' hash, which spares other payers' payments.
+/// An ID, a deadline, and the last number of the payee's key. Or else that is a paying account, for all its orders.
 pub(super) type Bar = (String, Time, u64);
-/// An offer that a restore has lost has this too.
-pub(super) const ANY_HASH: u64 = 0;
 
-pub(super) fn bar_of(id: &str, terms: Terms) -> Bar {
-    (id.to_owned(), terms.deadline, terms.hash.1)
+fn bar_of(id: &str, terms: Terms) -> Bar {
+    (id.to_owned(), terms.deadline, terms.name(id, Direction::In).2)
 }
 
 /// Says of each whether the ledger has no hold for it. `None` from an earlier ledger.
@@ -90,6 +88,15 @@ impl Clearing {
         let shut = new.into_iter().filter(|(_, terms)| self.shut_until.is_none_or(|it| terms.deadline <= it));
         let shut = Vec::from_iter(shut.map(|(id, terms)| bar_of(id, terms)));
         shut.chunks(MOST_BARRED).for_each(|some| self.ask_to_exempt(this, some));
+    }
+
+    /// An offer that the bank may have lost may have been released on the ledger's word.
+    pub(super) fn exempt_offers<'a>(&self, this: Ref<Self>, new: impl IntoIterator<Item = (&'a str, Terms)>) {
+        let mut new = new.into_iter().peekable();
+        if self.shut_until.is_none() && new.peek().is_some_and(|it| self.is_within_loss(it.1.deadline)) {
+            self.ask_to_exempt(this, &[]);
+        }
+        self.exempt(this, new.filter(|it| !self.is_within_loss(it.1.deadline)));
     }
 
     pub(super) fn ask_to_exempt(&self, this: Ref<Self>, payments: &[Bar]) {

@@ -35,7 +35,7 @@ pub struct Details {
     pub return_of: Option<String>,
 }
 
-/// The form that is sent, stored and hashed, so it may never change.
+/// The form that is sent, stored and hashed, so it may never change. An [`Origin`] follows it, unless it is *bare*.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Packed<'a>(#[serde(borrow)] [&'a str; 4], [Option<&'a str>; 3], Option<Data<'a>>);
 
@@ -57,7 +57,21 @@ impl Packed<'_> {
     }
 }
 
+/// Tells the paying bank from any other. It is hashed with the details, so two banks' orders never have the same terms.
+pub(super) type Origin = [u8; 8];
+
+pub(super) fn own_origin() -> Origin {
+    crate::digest(&vatkeep_sdk::address()).to_le_bytes()
+}
+
+/// The bare part of details that are sound, and their origin.
+pub(super) fn split_origin(packed: &[u8]) -> (&[u8], Option<Origin>) {
+    let origin = crate::parts::unpack_first::<Packed>(packed).1;
+    (&packed[..packed.len() - origin.len()], origin.try_into().ok())
+}
+
 impl Details {
+    /// They are bare.
     pub(super) fn pack(&self) -> Result<Bytes> {
         let Self { payer, payee, end_to_end_id, remittance, data, return_of } = self;
         let packed = Packed(
@@ -69,8 +83,9 @@ impl Details {
     }
 
     /// For what another bank has packed.
-    pub(super) fn are_sound(packed: &[u8]) -> bool {
-        matches!(postcard::take_from_bytes::<Packed>(packed), Ok((it, [])) if it.check().is_ok())
+    pub(super) fn are_sound(packed: &[u8], may_have_origin: bool) -> bool {
+        let fits = |rest: &[u8]| rest.is_empty() || may_have_origin && rest.len() == size_of::<Origin>();
+        matches!(postcard::take_from_bytes::<Packed>(packed), Ok((it, rest)) if fits(rest) && it.check().is_ok())
     }
 
     pub(super) fn unpack(packed: &[u8]) -> Self {

@@ -4,8 +4,13 @@ use std::borrow::Borrow;
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Entry, Name};
-use crate::parts::{pack, unpack};
+use super::{Entry, Name, unpack_extended};
+use crate::parts::pack;
+
+fn unpack(row: &[u8]) -> Entry {
+    let (entry, is_by_core) = unpack_extended(row);
+    Entry { is_by_core, ..entry }
+}
 
 #[section]
 #[derive(Default)]
@@ -28,7 +33,7 @@ impl Entries {
     }
 
     pub fn insert(&mut self, name: &Name, entry: &Entry) {
-        self.rows.insert(name, &pack(entry));
+        self.rows.insert(name, &if entry.is_by_core { pack(&(entry, true)) } else { pack(entry) });
     }
 
     pub fn remove(&mut self, name: &Name) {

@@ -32,6 +32,8 @@ pub enum State {
     Released,
     /// It may have been pruned, so its end is not known.
     TooOld,
+    /// It may have ended in a history that the bank has lost. Its end is yet to come, or to come again. This is never stored.
+    Unknown,
 }
 
 impl State {
@@ -71,6 +73,9 @@ pub struct CorePayment {
     /// A restore has lost them, and the other bank has yet to say whether it has them.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub awaits_details: bool,
+    /// The code is the payee's core's own.
+    #[serde(default, skip_serializing_if = "Not::not", rename = "by_core")]
+    pub by_core: bool,
 }
 
 #[record]
@@ -94,6 +99,8 @@ pub struct CoreRow {
     pub code: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    #[serde(default, skip_serializing_if = "Not::not", rename = "by_core")]
+    pub by_core: bool,
     /// Only such a line has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
@@ -155,12 +162,13 @@ impl Entry {
             reason: reason.flatten(),
             details,
             awaits_details,
+            by_core: self.is_by_core,
         }
     }
 }
 
 fn row(number: u64, booking: Booking, (name, entry, line): Happening, details: Option<Details>) -> CoreRow {
-    let (Entry { bank, terms, state, why, .. }, direction) = (entry, direction(&name));
+    let (Entry { bank, terms, state, why, is_by_core: by_core, .. }, direction) = (entry, direction(&name));
     let event = match state {
         State::Committed => Event::Committed,
         State::Released => Event::Released,
@@ -185,6 +193,7 @@ fn row(number: u64, booking: Booking, (name, entry, line): Happening, details: O
         deadline,
         code,
         reason,
+        by_core,
         reference,
         earlier_legs: Some(booking.earlier_legs).filter(|it| *it > 0),
         details,
@@ -249,10 +258,14 @@ impl Clearing {
             (last + 1 - rows.len() as u64..).zip(bookings.zip(rows))
         });
         let (mut rows, mut last, mut bytes) = (Vec::new(), start, 0);
-        for (number, (booking, it)) in
+        for (number, (booking, mut it)) in
             happenings.skip_while(|it| it.0 <= start).take(page_rows(limit)).sliced()
         {
             last = number;
+            if let (name, entry @ Entry { state: State::Released, .. }, None) = &mut it {
+                entry.is_by_core =
+                    self.entries.get(name).is_some_and(|it| it.is_by_core && it.why == entry.why);
+            }
             let spot = match &it {
                 _ if is_whole && booking.is_withheld => continue,
                 (_, Entry { state: State::Offered, details, .. }, _) => *details,

@@ -1,8 +1,8 @@
 //! What tells one payment with details from another, and the *key* by which a core knows it.
 //!
 //! A payment is its paying ledger's, account's and ID. A restored bank has only a line from which to give a commit its old key, and
-//! a line may call that ledger otherwise than the offer did. So a key is made of the terms, and belongs to the bank that offered
-//! them first. Another's equal offer is [turned back](super::letters::key_taken), and comes again with other terms.
+//! a line may call that ledger otherwise than the offer did. So a key is made of the terms, whose hash covers the paying bank's
+//! [origin](super::details::Origin). If either bank knows of no origins, the key belongs to the bank that offered those terms first.
 
 use vatkeep_sdk::prelude::*;
 

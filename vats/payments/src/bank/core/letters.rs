@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use vatkeep_sdk::{granted, prelude::*};
 
-use super::{Clearing, Direction, Terms, Why, clearing, pack};
+use super::{Clearing, Direction, Terms, Why, clearing, details::Origin, pack};
 use crate::{
     MAX_ID_BYTES, PATIENCE, answer_if_served,
     bank::{Bank, NO_HUB, RELAYED, THE_HUB},
@@ -27,7 +27,7 @@ pub(super) enum Letter<'a> {
     Verdicts(u64, Vec<(String, Terms, Option<Why>)>),
     /// Their IDs can never be paid.
     Refunds(Vec<(String, Terms, Why)>),
-    /// The reply has the details of each, which goes that way at the bank that is asked.
+    /// The reply has the details of each, which goes that way at the bank that is asked. A byte follows, unless they must be bare.
     Fetch(Vec<(String, Terms, Direction)>),
 }
 
@@ -37,16 +37,29 @@ pub(super) struct Offer<'a> {
     pub account: u64,
     pub amount: i64,
     pub deadline: Time,
+    /// They are bare.
     #[serde(with = "serde_bytes")]
     pub details: &'a [u8],
     /// The account that a return is for. These follow the letter, where a bank that does not know of them stops reading.
     #[serde(skip)]
     pub payee: Option<u64>,
+    /// These follow those.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
 }
 
 /// A bank's own verdict on an offer that none of its core's accounts is to get.
 pub(super) fn no_core() -> Why {
     why(NO_CORE, "that bank takes no payments with details")
+}
+
+pub(super) fn too_far() -> Why {
+    why("declined", "its deadline is too far ahead")
+}
+
+/// Any other verdict is a core's.
+pub(super) fn is_banks_own(why: &Why) -> bool {
+    [no_core, too_far, key_taken, super::receiving::expired].iter().any(|own| own() == *why)
 }
 
 /// A bank's own verdict on an offer whose key is another bank's.
@@ -70,20 +83,25 @@ pub(super) fn why(code: &str, reason: &str) -> Why {
 impl<'a> Letter<'a> {
     fn pack(&self) -> Bytes {
         match self {
-            Self::Offers(all) if all.iter().any(|it| it.payee.is_some()) => {
-                pack(&(self, Vec::from_iter(all.iter().map(|it| it.payee))))
+            Self::Offers(all) => {
+                let (payees, origins): (Vec<_>, Vec<_>) = all.iter().map(|it| (it.payee, it.origin)).unzip();
+                pack(&(self, payees, origins))
             }
+            Self::Fetch(_) => pack(&(self, true)),
             _ => pack(self),
         }
     }
 
-    fn read(packed: &'a [u8]) -> Option<Self> {
+    /// Also says whether anything follows it.
+    fn read(packed: &'a [u8]) -> Option<(Self, bool)> {
         let (mut letter, rest) = postcard::take_from_bytes(packed).ok()?;
         if let Self::Offers(all) = &mut letter {
-            let payees: Vec<Option<u64>> = postcard::from_bytes(rest).unwrap_or_default();
+            let (payees, rest): (Vec<Option<u64>>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
+            let origins: Vec<Option<Origin>> = postcard::from_bytes(rest).unwrap_or_default();
+            all.iter_mut().zip(origins).for_each(|(offer, origin)| offer.origin = origin);
             all.iter_mut().zip(payees).for_each(|(offer, payee)| offer.payee = payee);
         }
-        letter.is_sound().then(|| letter.without_repeats())
+        letter.is_sound().then(|| (letter.without_repeats(), !rest.is_empty()))
     }
 
     /// Each payment of these two kinds is then named once.
@@ -105,8 +123,9 @@ impl<'a> Letter<'a> {
         let fits = |id: &str, why: Option<&Why>| is_id(id) && why.is_none_or(|it| check_why(it).is_ok());
         let (count, are_sound) = match self {
             Self::Offers(all) => {
-                let is_sound =
-                    |it: &Offer| is_id(it.id) && it.amount > 0 && super::Details::are_sound(it.details);
+                let is_sound = |it: &Offer| {
+                    is_id(it.id) && it.amount > 0 && super::Details::are_sound(it.details, false)
+                };
                 (all.len(), all.iter().all(is_sound))
             }
             Self::Verdicts(_, all) => (all.len(), all.iter().all(|it| fits(&it.0, it.2.as_ref()))),
@@ -158,14 +177,15 @@ pub(in crate::bank) fn receive(
     (from, to): (&str, &Option<String>),
     packed: &[u8],
 ) -> Result<Bytes> {
-    let (letter, this) = (Letter::read(packed).ok_or("this bank cannot read the letter")?, clearing(bank));
+    let (letter, is_extended) = Letter::read(packed).ok_or("this bank cannot read the letter")?;
+    let this = clearing(bank);
     this.update(|it| {
         it.name.clone_from(to);
         match &letter {
             Letter::Offers(offers) => it.take_offers(this, from, offers),
             Letter::Verdicts(account, verdicts) => it.take_verdicts(this, from, *account, verdicts),
             Letter::Refunds(refunds) => it.take_refunds(from, refunds),
-            Letter::Fetch(wanted) => return Ok(pack(&it.lend(wanted)?)),
+            Letter::Fetch(wanted) => return Ok(pack(&it.lend(wanted, is_extended)?)),
         }
         Ok(Bytes::new())
     })

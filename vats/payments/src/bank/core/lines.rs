@@ -87,7 +87,10 @@ impl Clearing {
             let mut plain = None;
             match self.entries.get(&name).filter(|_| line.has_details()) {
                 Some(mut open) if !open.state.is_end() => {
-                    if line.amount < 0 && !open.is_for(&paid.bank, &paid.terms) {
+                    self.make_bare(&mut open, paid.terms.hash);
+                    if line.amount < 0
+                        && !(open.is_for(&paid.bank, paid.terms.amount) && open.terms.hash == paid.terms.hash)
+                    {
                         ends.answer(&name, &mut open, |_| Err(paying::paid_otherwise(&name)));
                     }
                     paid.details = open.details.filter(|_| open.terms.hash == paid.terms.hash);

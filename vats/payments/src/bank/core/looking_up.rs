@@ -3,13 +3,13 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Clearing, ClearingCalls, CorePayment, Details, Entry, Name, State, Terms, clearing,
-    details::parse_reference, feed::CoreReturns, identity::parse_key,
+    Clearing, ClearingCalls, CorePayment, Details, Direction, Entry, Name, State, Terms, clearing,
+    details::parse_reference, direction, feed::CoreReturns, identity::parse_key,
 };
 use crate::{
     MAX_ID_BYTES, Page, SLICE_ROWS,
     bank::{
-        Bank, IdState, Return,
+        Bank, IdState, OrderKey, Return,
         returns::{MOST_PARTS, root_for, stem},
         sendings::id_state,
         state::Record,
@@ -22,11 +22,12 @@ use crate::{
 
 impl Clearing {
     /// Also returns how many of the names it has dealt with.
-    pub(super) fn show_some(&self, names: &[Name]) -> (usize, Vec<CorePayment>) {
+    pub(super) fn show_some(&mut self, names: &[Name]) -> (usize, Vec<CorePayment>) {
+        self.enter_history();
         let shown = Vec::from_iter(names.iter().sliced().map(|name| {
             let entry = self.entries.get(name)?;
             let details = self.with_details(entry.details, Details::unpack);
-            Some(entry.show(name, details))
+            Some(Entry { state: self.state_to_tell(name, &entry), ..entry }.show(name, details))
         }));
         (shown.len(), shown.into_iter().flatten().collect())
     }
@@ -56,7 +57,34 @@ pub(super) async fn look_up_key(bank: Ref<Bank>, key: &str) -> Result<Option<Cor
 }
 
 async fn list(this: Ref<Clearing>, names: Vec<Name>, shown: Vec<CorePayment>) -> Result<Vec<CorePayment>> {
-    if names.is_empty() { Ok(shown) } else { crate::heard("the bank", Some(this.list(names, shown).await)) }
+    if names.is_empty() {
+        return Ok(shown);
+    }
+    let used = used_before(this, &names).await?;
+    let mut shown: Vec<CorePayment> = crate::heard("the bank", Some(this.list(names, shown).await))?;
+    for payment in shown.iter_mut().filter(|it| it.direction == Direction::Out && !it.state.is_end()) {
+        if used.contains(&(payment.account, payment.id.clone())) {
+            payment.state = State::Unknown;
+        }
+    }
+    Ok(shown)
+}
+
+/// The bank's own open orders whose IDs have ended at its ledger. Each may repeat a payment that the bank has lost or pruned.
+async fn used_before(this: Ref<Clearing>, names: &[Name]) -> Result<Vec<OrderKey>> {
+    let (bank, open) = this.update(|it| {
+        let lacks_any = it.lacks_through().is_some();
+        let own = names.iter().filter(|name| lacks_any && direction(name) == Direction::Out);
+        let open = own.filter(|name| it.open_entry(name).is_some());
+        (it.bank, Vec::from_iter(open.map(|name| (name.2, name.0.clone()))))
+    });
+    let mut used = Vec::new();
+    for key in open {
+        if !matches!(id_state(bank, &key).await?, IdState::Unused | IdState::Held) {
+            used.push(key);
+        }
+    }
+    Ok(used)
 }
 
 /// What stands for the settlement account's payment, if the bank has no record of it and its ledger does not call the ID unused.

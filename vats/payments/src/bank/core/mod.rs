@@ -81,6 +81,9 @@ struct Entry {
     seat: Option<(u64, u8)>,
     /// It has a row in `waiting`.
     is_awaited: bool,
+    /// Its `why` is the payee's core's own. This is stored after the rest.
+    #[serde(skip)]
+    is_by_core: bool,
 }
 
 impl Entry {
@@ -152,6 +155,9 @@ pub struct Clearing {
     /// The bank reads a note before its directory has it. It is known to have this one.
     #[serde(default, rename = "has_fixed_upgraded")]
     has_fixed_upgraded: bool,
+    /// No offer with a later deadline was taken before the last upgrade.
+    #[serde(default, rename = "latest_bare")]
+    latest_bare: Time,
     identity: u64,
     news: Bell,
     /// The latest round of sweeping, and by when the next begins unless that one has failed.
@@ -215,7 +221,7 @@ impl Clearing {
         mut names: Vec<Name>,
         mut shown: Vec<CorePayment>,
     ) -> Vec<CorePayment> {
-        let (count, more) = this.read(|it| it.show_some(&names));
+        let (count, more) = this.update(|it| it.show_some(&names));
         names.drain(..count);
         shown.extend(more);
         if names.is_empty() {
@@ -248,6 +254,11 @@ impl Clearing {
     /// Whether a payment with this deadline may be from before a restore, or from the vat that this one has replaced.
     fn may_have_lost(&mut self, deadline: Time) -> bool {
         self.enter_history();
+        self.is_within_loss(deadline)
+    }
+
+    /// The same, once the history has been entered.
+    fn is_within_loss(&self, deadline: Time) -> bool {
         self.restored.max(self.replaced).is_some_and(|it| deadline <= it + LONGEST + receiving::SKEW)
     }
 
@@ -295,6 +306,7 @@ struct Ends {
 impl Ends {
     /// Gives a payment its one end. A commit's row comes with its line.
     fn add(&mut self, name: &Name, entry: &mut Entry, state: State, why: Option<Why>) {
+        entry.is_by_core &= entry.why == why;
         (entry.state, entry.why) = (state, why);
         self.answer(name, entry, |entry| Ok(entry.payment(name)));
         self.rows.extend((state == State::Released).then(|| (name.clone(), entry.clone(), None)));
@@ -306,6 +318,7 @@ impl Clearing {
     pub(super) fn add_to(bank: Ref<Bank>) {
         if let Some(this) = bank.read(|it| it.clearing) {
             return this.update(|it| {
+                it.latest_bare = now() + LONGEST + receiving::SKEW;
                 if it.serial > 0 || it.account.is_some() {
                     it.ask_to_exempt(this, &[]);
                     this.wake_at_group_end();
@@ -341,6 +354,7 @@ impl Clearing {
             shut_until: None,
             upgraded: None,
             has_fixed_upgraded: false,
+            latest_bare: Time(0),
             identity: random(),
             news: Bell::default(),
             round: 0,

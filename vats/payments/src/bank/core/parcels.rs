@@ -4,7 +4,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::{
     Clearing, ClearingCalls, Details, Direction, Entry, Name, State, Terms,
-    details::hash_of,
+    details::{Hash, hash_of, split_origin},
     direction,
     feed::Booking,
     letters::{self, Letter},
@@ -91,13 +91,29 @@ impl Clearing {
         entry: &mut Entry,
         details: &[u8],
     ) -> bool {
-        let is_news = entry.details.is_none() && entry.terms.hash == hash_of(details);
-        if is_news {
+        let lacked = entry.details.is_none().then(|| form_with(entry.terms.hash, details)).flatten();
+        if let Some(details) = lacked {
             entry.details = parcel.add(name, details);
             parcel.completed.push(name.clone());
             self.unlist(name);
         }
-        is_news
+        lacked.is_some()
+    }
+
+    /// Whether they are the payment's, whatever the origin of either.
+    pub(super) fn are_details_of(&self, entry: &Entry, details: &[u8]) -> bool {
+        form_with(entry.terms.hash, details).is_some()
+            || self.with_details(entry.details, |own| split_origin(own).0 == split_origin(details).0)
+                == Some(true)
+    }
+
+    /// Makes a payment's details bare, if they then have that hash: an earlier bank has taken it so. Returns whether it did.
+    pub(super) fn make_bare(&self, entry: &mut Entry, hash: Hash) -> bool {
+        let spot = entry.details.filter(|_| entry.terms.hash != hash);
+        let bytes = self.with_details(spot, |own| form_with(hash, own).map(<[u8]>::len)).flatten();
+        let Some(((time, serial, start, _), bytes)) = spot.zip(bytes) else { return false };
+        (entry.terms.hash, entry.details) = (hash, Some((time, serial, start, start + bytes as u32)));
+        true
     }
 
     pub(super) fn unlist(&mut self, name: &Name) {
@@ -117,7 +133,11 @@ impl Clearing {
     }
 
     /// For the other bank. Only one that has the payment's line knows its terms.
-    pub(super) fn lend(&self, wanted: &[(String, Terms, Direction)]) -> Result<Vec<Option<Bytes>>> {
+    pub(super) fn lend(
+        &self,
+        wanted: &[(String, Terms, Direction)],
+        knows_origins: bool,
+    ) -> Result<Vec<Option<Bytes>>> {
         let lent = Vec::from_iter(wanted.iter().sliced().map(|(id, terms, side)| {
             let name = terms.name(id, *side);
             let entry = self.entries.get(&name).or_else(|| self.entries.get(&name_of_copy(&name)));
@@ -125,6 +145,9 @@ impl Clearing {
         }));
         if lent.len() < wanted.len() {
             Err(for_now(TOO_MANY, "ask for fewer details at once"))
+        } else if !knows_origins && lent.iter().flatten().any(|it| split_origin(it).1.is_some()) {
+            // It has been restored to before its upgrade, and would give them up as lost.
+            Err(for_now("unavailable", "upgrade the bank again, which can then read these details"))
         } else {
             Ok(lent)
         }
@@ -162,6 +185,12 @@ impl Clearing {
         self.passed = last;
         last.is_none()
     }
+}
+
+/// The details as they are, or bare.
+fn form_with(hash: Hash, details: &[u8]) -> Option<&[u8]> {
+    let has_it = |it: &&[u8]| hash_of(it) == hash;
+    Some(details).filter(has_it).or_else(|| Some(split_origin(details).0).filter(has_it))
 }
 
 /// No payment with details has a zero byte in its ID, so none is taken for a copy.
@@ -202,7 +231,8 @@ pub(super) async fn fetch(this: Ref<Clearing>, bank: &str, names: &[Name]) -> Re
         let mut parcel = it.begin_parcel(entries.iter().flatten().map(|it| it.terms.deadline));
         for (place, (name, entry)) in names.iter().zip(entries).enumerate() {
             let Some(mut entry) = entry.filter(|it| it.details.is_none()) else { continue };
-            let details = lent.get(place).and_then(Option::as_deref).filter(|it| Details::are_sound(it));
+            let details =
+                lent.get(place).and_then(Option::as_deref).filter(|it| Details::are_sound(it, true));
             if !details.is_some_and(|details| it.supply(&mut parcel, name, &mut entry, details)) {
                 entry.is_given_up = true;
                 parcel.completed.push(name.clone());

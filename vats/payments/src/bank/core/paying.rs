@@ -6,7 +6,7 @@ use vatkeep_sdk::{Answers, Eventual, Replies, prelude::*};
 
 use super::{
     Clearing, ClearingCalls, Details, Direction, Ends, Entry, LONGEST, Name, State, Terms, Why, clearing,
-    details::{hash_of, parse_reference},
+    details::{hash_of, own_origin, parse_reference, split_origin},
     letters::{self, Letter, Offer, Post, why},
     sweep::{FIRST_PAUSE, Watched},
 };
@@ -48,7 +48,7 @@ impl Draft {
         ensure!(!key.1.contains('\0'), "with details, an ID cannot have a zero byte");
         check_terms(amount, None)?;
         let deadline = deadline.ok_or("a payment with details needs a `deadline`")?;
-        let details = details.pack()?;
+        let details = with_own_origin(details)?;
         let terms = Terms { account: key.0, amount, hash: hash_of(&details), deadline };
         Ok(Self { name: terms.name(&key.1, Direction::Out), bank: bank.to_owned(), terms, details, payee: 0 })
     }
@@ -72,6 +72,10 @@ impl Draft {
     }
 }
 
+fn with_own_origin(details: &Details) -> Result<Bytes> {
+    Ok([&details.pack()?[..], &own_origin()].concat().into())
+}
+
 pub(super) fn paid_otherwise((id, ..): &Name) -> Error {
     refusal(PAID_BEFORE, format!("`{id}` has been paid, on other terms or on terms that have been pruned"))
 }
@@ -82,13 +86,15 @@ pub(super) fn overdue((id, ..): &Name) -> Error {
 
 impl Entry {
     /// A repeat's deadline changes nothing.
-    pub(super) fn is_for(&self, bank: &str, terms: &Terms) -> bool {
-        (&self.bank[..], self.terms.amount, self.terms.hash) == (bank, terms.amount, terms.hash)
+    pub(super) fn is_for(&self, bank: &str, amount: i64) -> bool {
+        (&self.bank[..], self.terms.amount) == (bank, amount)
     }
 
     fn offer<'a>(&self, (id, ..): &'a Name, details: &'a [u8]) -> Offer<'a> {
-        let Terms { account, amount, deadline, .. } = self.terms;
+        let (Terms { account, amount, deadline, .. }, (details, origin)) =
+            (self.terms, split_origin(details));
         Offer {
+            origin,
             id,
             account,
             amount,
@@ -311,9 +317,11 @@ async fn take(bank: Ref<Bank>, draft: impl Fn(&Clearing) -> Result<Draft> + Sync
         let drafts = [(draft(it)?, None)];
         it.check_if_new(&drafts[0].0)?;
         it.begin(this, &drafts);
-        let Draft { name, bank, terms, .. } = &drafts[0].0;
+        let Draft { name, bank, terms, details, .. } = &drafts[0].0;
         match it.entries.get(name).expect("it has just been stored, if not before") {
-            entry if entry.is_for(bank, terms) => Ok((entry.payment(name), it.await_end(name))),
+            entry if entry.is_for(bank, terms.amount) && it.are_details_of(&entry, details) => {
+                Ok((entry.payment(name), it.await_end(name)))
+            }
             entry => Err(entry.refuse_other(name)),
         }
     })?;
@@ -346,9 +354,9 @@ pub(in crate::bank) async fn check_is_plain(bank: Ref<Bank>, key: &OrderKey) -> 
 pub(in crate::bank) fn check_return(bank: Ref<Bank>, terms: &Return, part: Payment) -> Result<Payment> {
     let name = &(part.id.clone(), 0, part.account);
     let Some(details) = terms.details.clone() else { return Ok(part) };
-    let hash = hash_of(&of_return(terms, details).pack()?);
+    let details = with_own_origin(&of_return(terms, details))?;
     clearing(bank).read(|it| {
-        let other = it.entries.get(name).filter(|it| it.terms.hash != hash);
+        let other = it.entries.get(name).filter(|entry| !it.are_details_of(entry, &details));
         other.map_or(Ok(()), |it| Err(it.refuse_other(name)))
     })?;
     Ok(part)

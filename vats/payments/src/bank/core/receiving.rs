@@ -7,7 +7,7 @@ use super::{
     details::hash_of,
     direction,
     identity::parse_key,
-    letters::{Letter, Offer, Post, check_why, key_taken, no_core, why},
+    letters::{Letter, Offer, Post, check_why, key_taken, no_core, too_far, why},
 };
 use crate::{
     bank::returns,
@@ -52,18 +52,28 @@ pub(super) fn expired() -> Why {
 }
 
 impl Clearing {
+    /// With its origin, unless the code that ran before this has taken it bare.
+    fn name_offer(&self, from: &str, offer: &Offer) -> (Name, Terms, Vec<u8>) {
+        let &Offer { id, account, amount, deadline, details, origin, .. } = offer;
+        let name_with = |origin: &[u8]| {
+            let details = [details, origin].concat();
+            let terms = Terms { account, amount, hash: hash_of(&details), deadline };
+            (terms.name(id, Direction::In), terms, details)
+        };
+        let bare = (deadline <= self.latest_bare).then(|| name_with(&[]));
+        let known = bare.filter(|(name, ..)| self.entries.get(name).is_some_and(|it| it.bank == from));
+        known.unwrap_or_else(|| name_with(origin.as_ref().map_or(&[], |it| it)))
+    }
+
     pub(super) fn take_offers(&mut self, this: Ref<Self>, from: &str, offers: &[Offer]) {
         vatkeep_sdk::declare_items(offers.len());
-        let named =
-            Vec::from_iter(offers.iter().map(|&Offer { id, account, amount, deadline, details, payee }| {
-                let terms = Terms { account, amount, hash: hash_of(details), deadline };
-                (terms.name(id, Direction::In), terms, details, payee)
-            }));
+        let named = Vec::from_iter(offers.iter().map(|offer| self.name_offer(from, offer)));
         self.enter_history();
         self.entries.prefetch(named.iter().map(|it| &it.0));
         let mut parcel = self.begin_parcel(offers.iter().map(|it| it.deadline).filter(|it| !is_too_far(*it)));
         let (mut rows, mut verdicts, mut first) = (Vec::new(), Vec::new(), Time::NEVER);
-        for (name, terms, details, payee) in named {
+        for ((name, terms, details), &Offer { payee, .. }) in named.into_iter().zip(offers) {
+            let details = &details[..];
             let why = match self.entries.get(&name) {
                 Some(entry) if !entry.bank.is_empty() && entry.bank != from => Some(key_taken()),
                 Some(mut entry) => {
@@ -80,12 +90,12 @@ impl Clearing {
                 None if self.account.is_none() || payee.is_some() && payee != self.account => {
                     if name.0.starts_with(returns::PREFIX) && !is_too_far(terms.deadline) {
                         self.keep_copy(&mut parcel, &name, terms, details);
-                        self.exempt(this, [(&*name.0, terms)]);
+                        self.exempt_offers(this, [(&*name.0, terms)]);
                     }
                     Some(no_core())
                 }
                 None if terms.deadline <= now().max(self.forgotten) => Some(expired()),
-                None if is_too_far(terms.deadline) => Some(why("declined", "its deadline is too far ahead")),
+                None if is_too_far(terms.deadline) => Some(too_far()),
                 None => {
                     let details = parcel.add(&name, details);
                     let entry = Entry { bank: from.to_owned(), terms, details, ..Entry::default() };
@@ -97,7 +107,7 @@ impl Clearing {
             };
             verdicts.push((name.0, terms, why));
         }
-        self.exempt(this, rows.iter().map(|(name, entry, _)| (&*name.0, entry.terms)));
+        self.exempt_offers(this, rows.iter().map(|(name, entry, _)| (&*name.0, entry.terms)));
         let names = self.keep_parcel(parcel);
         if !rows.is_empty() {
             self.append(&rows, &[]);
@@ -113,6 +123,7 @@ impl Clearing {
         ensure!(verdicts.len() <= MOST_VERDICTS, "answer at most {MOST_VERDICTS} offers in one call");
         vatkeep_sdk::declare_items(verdicts.len());
         let verdicts = verdicts.iter().map(Verdict::read).collect::<Result<Vec<_>>>()?;
+        self.enter_history();
         self.entries.prefetch(verdicts.iter().map(|it| &it.0));
         // One that is known may seem too far, if the clock has gone back.
         if let Some((name, deadline, _)) =
@@ -123,7 +134,7 @@ impl Clearing {
         let (mut parcel, mut post) = (self.begin_parcel(verdicts.iter().map(|it| it.1)), Post::new());
         let states = Vec::from_iter(verdicts.into_iter().map(|(name, deadline, why)| {
             let mut entry = match self.entries.get(&name) {
-                Some(entry) if entry.state != State::Offered => return entry.state,
+                Some(entry) if entry.state != State::Offered => return self.state_to_tell(&name, &entry),
                 Some(entry) => entry,
                 None if deadline <= self.forgotten.max(self.unsure) => return State::TooOld,
                 None => {
@@ -132,11 +143,13 @@ impl Clearing {
                 }
             };
             (entry.state, entry.why) = (if why.is_some() { State::Declined } else { State::Accepted }, why);
+            entry.is_by_core = entry.why.is_some();
             self.entries.insert(&name, &entry);
+            let state = self.state_to_tell(&name, &entry);
             if !entry.bank.is_empty() {
                 post.add(&entry.bank, (name.0, entry.terms, entry.why));
             }
-            entry.state
+            state
         }));
         let unknown = self.keep_parcel(parcel);
         self.watch(this, now(), unknown.into());
@@ -144,11 +157,13 @@ impl Clearing {
         Ok(states)
     }
 
-    /// Whether a history that was lost may have ended it, and the bank has yet to read that.
-    fn may_have_ended(&mut self, verdict: &Verdict) -> bool {
-        let Ok((name, deadline)) = parse_key(&verdict.key) else { return false };
-        self.may_have_lost(deadline)
-            && self.open_entry(&name).is_some_and(|it| it.details.is_none_or(|spot| spot.1 <= self.inherited))
+    /// A release leaves no line, so an offer that a lost history may have ended is not called open again. That history must have been left.
+    pub(super) fn state_to_tell(&self, name: &Name, entry: &Entry) -> State {
+        let may_have_ended = !entry.state.is_end()
+            && direction(name) == Direction::In
+            && self.is_within_loss(entry.terms.deadline)
+            && entry.details.is_none_or(|spot| spot.1 <= self.inherited);
+        if may_have_ended { State::Unknown } else { entry.state }
     }
 
     pub(super) fn take_refunds(&mut self, from: &str, refunds: &[(String, Terms, Why)]) {
@@ -177,8 +192,8 @@ impl Ends {
 pub(super) async fn answer(this: Ref<Clearing>, verdicts: &[Verdict]) -> Result<Vec<State>> {
     let (states, is_sure) = this.update(|it| {
         let states = it.take_answers(this, verdicts)?;
-        let has_lost = it.may_have_lost(Time(0)) && it.whole_in != incarnation();
-        Ok::<_, Error>((states, !has_lost || !verdicts.iter().any(|verdict| it.may_have_ended(verdict))))
+        let is_sure = it.whole_in == incarnation() || !states.contains(&State::Unknown);
+        Ok::<_, Error>((states, is_sure))
     })?;
     if is_sure {
         return Ok(states);
@@ -198,7 +213,7 @@ pub(super) async fn expire(this: Ref<Clearing>, names: &[Name]) -> Result<()> {
             entries.filter_map(|(name, it)| Some((name.clone(), it.filter(|it| !it.state.is_end())?.terms)));
         (it.bank, it.account, Vec::from_iter(open))
     });
-    let payments = Vec::from_iter(open.iter().map(|(name, terms)| barring::bar_of(&name.0, *terms)));
+    let payments = Vec::from_iter(open.iter().map(|(name, terms)| (name.0.clone(), terms.deadline, name.2)));
     let are_over = barring::bar(bank, account.ok_or("the bank has no core")?, &payments).await?;
     let over = Vec::from_iter(open.into_iter().zip(are_over).filter(|it| it.1).map(|((name, _), _)| name));
     this.update(|it| {

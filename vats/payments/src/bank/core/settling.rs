@@ -5,7 +5,7 @@ use vatkeep_sdk::prelude::*;
 use super::{
     Clearing, ClearingCalls, Direction, Ends, Entry, Name, State, Terms, Why, barring,
     details::reference,
-    letters::{Letter, Post, key_taken, no_core, why},
+    letters::{Letter, Post, is_banks_own, no_core, why},
     paying::{paid_otherwise, why_of},
     receiving::expired,
     sweep::FIRST_PAUSE,
@@ -51,37 +51,53 @@ impl Clearing {
         verdicts: &[(String, Terms, Option<Why>)],
     ) {
         let names = Vec::from_iter(verdicts.iter().map(|(id, terms, _)| terms.name(id, Direction::Out)));
-        let is_news = |place: usize, entry: &Entry| {
-            entry.bank == from && entry.terms == verdicts[place].1 && entry.state == State::Offered
-        };
-        let (key_taken, no_core) = (Some(key_taken()), Some(no_core()));
-        self.dispatch(this, &names, |place, entry| {
-            let (id, _, why) = &verdicts[place];
-            if !is_news(place, entry) || *why == key_taken {
-                false
-            } else if !id.starts_with(returns::PREFIX) {
-                entry.payee = payee;
-                entry.decide(why.clone())
-            } else {
+        let no_core = Some(no_core());
+        let sent = self.dispatch(this, &names, |place, entry| {
+            let (id, terms, why) = &verdicts[place];
+            if (&entry.bank[..], entry.terms, entry.state) != (from, *terms, State::Offered) {
+                return false;
+            }
+            let mut why = why.clone();
+            if id.starts_with(returns::PREFIX) {
                 // A return goes to the account that paid. Unless that is a core's, it is a plain credit.
-                let has_no_core = payee == 0 && *why == no_core;
-                entry.decide(why.clone().filter(|_| entry.payee == payee && !has_no_core))
+                why.take_if(|_| entry.payee != payee || payee == 0 && verdicts[place].2 == no_core);
+            } else {
+                entry.payee = payee;
             }
+            entry.is_by_core = why.as_ref().is_some_and(|it| !is_banks_own(it));
+            entry.decide(why)
         });
-        if verdicts.iter().any(|it| it.2 == key_taken) {
-            let mut again = Vec::new();
-            self.revise(&names, |place, name, entry, _| {
-                let is_turned_back = is_news(place, entry) && verdicts[place].2 == key_taken;
-                if is_turned_back {
-                    entry.terms.deadline.0 = entry.terms.deadline.0.saturating_sub(1);
-                    again.push((name.clone(), entry.terms));
+        if sent < verdicts.len() {
+            self.take_stray_verdicts(this, from, payee, names.iter().zip(verdicts));
+        }
+    }
+
+    /// An earlier bank takes an offer bare. A restored one may have lost its refund, and is told again.
+    fn take_stray_verdicts<'a>(
+        &mut self,
+        this: Ref<Self>,
+        from: &str,
+        payee: u64,
+        verdicts: impl Iterator<Item = (&'a Name, &'a (String, Terms, Option<Why>))>,
+    ) {
+        let (mut bare, mut post) = (Vec::new(), Post::new());
+        for (name, verdict @ (id, terms, _)) in verdicts {
+            let Some(mut entry) = self.entries.get(name).filter(|it| it.bank == from) else { continue };
+            let is_bare = self.make_bare(&mut entry, terms.hash);
+            match (entry.state, entry.why.clone()) {
+                _ if entry.terms != *terms => {}
+                (State::Released, Some(why)) => post.add(from, (id.clone(), *terms, why)),
+                (State::Offered, _) if is_bare => {
+                    self.entries.insert(name, &entry);
+                    bare.push(verdict.clone());
                 }
-                is_turned_back
-            });
-            if !again.is_empty() {
-                self.exempt(this, again.iter().map(|(name, terms)| (&*name.0, *terms)));
-                _ = this.remind(from, Vec::from_iter(again.into_iter().map(|it| it.0)));
+                _ => {}
             }
+        }
+        post.send(self, Letter::Refunds);
+        if !bare.is_empty() {
+            self.exempt(this, bare.iter().map(|(id, terms, _)| (&id[..], *terms)));
+            self.take_verdicts(this, from, payee, &bare);
         }
     }
 
@@ -91,13 +107,14 @@ impl Clearing {
     }
 
     /// Sends a transfer for each that is open, and that `is_due` once that has seen it. They must fit in one list.
+    /// Returns how many it has sent.
     pub(super) fn dispatch(
         &mut self,
         this: Ref<Self>,
         names: &[Name],
         is_due: impl Fn(usize, &mut Entry) -> bool,
-    ) {
-        let Ok(switch) = self.switch() else { return };
+    ) -> usize {
+        let Ok(switch) = self.switch() else { return 0 };
         let (flight, mut sent, mut transfers) = (self.next_serial(), Vec::new(), Vec::new());
         let mut firsts = 0_u128;
         self.revise(names, |place, name, entry, _| {
@@ -117,6 +134,7 @@ impl Clearing {
             self.flights.insert(&flight, &Flight { hub, until, open: pack(&(sent, firsts)) });
             _ = this.hear(flight, Parts::of(switch.with_expiry(PATIENCE).transfer_list(pack(&transfers))));
         }
+        transfers.len()
     }
 
     /// Acts on the answers that have come. Returns what is still to come, and until when it is waited for.
@@ -275,7 +293,7 @@ async fn ask_ledger(
     let mut is_sure = sendings == 0 && !vatkeep_sdk::kernel_may_have_lost_state();
     if !is_sure && terms.deadline < now() {
         // A lost history may have sent it with other details.
-        let bar = (name.0.clone(), terms.deadline, barring::ANY_HASH);
+        let bar = (name.0.clone(), terms.deadline, terms.account);
         is_sure = match barring::bar(bank, terms.account, &[bar]).await {
             Ok(are_over) => are_over == [true],
             Err(_) => crate::bank::funds_if_any(bank, terms.account).await?.is_none(),
@@ -286,7 +304,9 @@ async fn ask_ledger(
         _ if it.open_entry(name).is_none_or(|it| it.terms != terms) => {}
         (IdState::Paid, _) | (IdState::TooOld, None) => it.forget(name, &paid_otherwise(name)),
         (IdState::Refunded, _) => it.refund(&[(name.clone(), refunded_before())]),
-        (IdState::Unused, Some(_)) if may_pay => it.dispatch(this, std::slice::from_ref(name), |_, _| true),
+        (IdState::Unused, Some(_)) if may_pay => {
+            _ = it.dispatch(this, std::slice::from_ref(name), |_, _| true)
+        }
         (IdState::Unused | IdState::TooOld, Some((code, reason))) if is_sure || state == IdState::TooOld => {
             it.forget(name, &refusal(code, reason.clone().unwrap_or_default()))
         }

@@ -94,7 +94,7 @@ impl Clearing {
             names.dedup();
         }
         unsettled.retain(|name| self.entries.get(name).is_some_and(|it| !self.is_in_flight(&it)));
-        unsettled.chunks(MOST_LISTED).for_each(|names| self.dispatch(this, names, |_, _| true));
+        unsettled.chunks(MOST_LISTED).for_each(|names| _ = self.dispatch(this, names, |_, _| true));
         late.chunks(MOST_BARRED).for_each(|names| _ = this.expire(names.to_vec()));
         has_more
     }

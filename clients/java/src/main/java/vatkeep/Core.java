@@ -42,7 +42,9 @@ public record Core(Client client, Ref ref) {
     @JsonProperty("released")
     RELEASED,
     @JsonProperty("too_old")
-    TOO_OLD
+    TOO_OLD,
+    @JsonProperty("unknown")
+    UNKNOWN
   }
 
   /** The bank is the other one, and the account is the ledger's that pays. */

@@ -1,0 +1,202 @@
+//! Whatever becomes of one payment with details, another that looks like it has its own key, verdict and end.
+
+use super::{
+    cores::{ACCOUNT, Cores, SECOND, details},
+    left_by_0_6::sandboxed,
+    *,
+};
+
+const DAY_MS: i64 = 86_400_000;
+
+fn lasting(cores: &Cores, id: &str, payee: &str) -> Order {
+    Order { deadline: Some(cores.scheme.world.now() + 3000 * SECOND), ..cores.order(id, payee, 100) }
+}
+
+impl Cores<'_> {
+    fn under_a_fast_clock(&self, bank: usize) {
+        let (world, kernel) = (self.scheme.world, self.scheme.kernels[bank]);
+        world.skew_clock(kernel, DAY_MS);
+        world.advance(2 * A_WHILE);
+        world.skew_clock(kernel, 0);
+    }
+}
+
+/// North's order is called off in some way, and South may lose it. West's then differs from it in one thing at most.
+#[test]
+fn an_order_that_is_like_one_that_was_called_off_is_offered_and_paid() {
+    for seed in 0..48 {
+        let (world, mut random) = (World::new(), fastrand::Rng::with_seed(seed));
+        let mut cores = Cores::new(&world);
+        let Scheme { banks, ledgers, kernels, centre, .. } = cores.scheme;
+        ledgers[2].open_accounts(ACCOUNT, 1, 0, Some(true)).wait().unwrap();
+        let (first, backups) = (lasting(&cores, "p", "Bo"), cores.scheme.back_up(SOUTH));
+        let paying = banks[0].pay(&first);
+        world.run();
+        cores.books[1].read(&world);
+        match seed % 3 {
+            0 => {
+                cores.books[1].verdicts.values_mut().for_each(|it| it.code = Some("AC01".into()));
+                assert_eq!(fate(cores.finish(paying)), "refunded ac01");
+                cores.check();
+                cores.scheme.restore(&backups);
+            }
+            way => {
+                world.cut(kernels[0], centre.kernel);
+                if way == 2 {
+                    cores.scheme.restore(&backups);
+                    cores.books[1].work(&world);
+                }
+                cores.under_a_fast_clock(1);
+                cores.books[1].read(&world);
+            }
+        }
+        assert_eq!(Vec::from_iter(cores.books[1].ends.values().map(|it| it.event)), [Event::Released]);
+        if random.bool() {
+            cores.scheme.restore(&backups);
+        }
+        let second = match random.u8(..5) {
+            0 => Order { account: 1, ..first },
+            1 => Order { amount: 99, ..first },
+            2 => Order { details: Some(details("Cy")), ..first },
+            _ => first,
+        };
+        assert_eq!(fate(cores.finish(banks[2].pay(&second))), "committed", "seed {seed}");
+        world.heal();
+        assert_eq!((cores.check(), cores.books[1].verdicts.len()), (second.amount, 2), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_bank_that_gives_up_its_own_order_still_takes_anothers_with_that_id_and_deadline() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let Scheme { banks, centre, .. } = cores.scheme;
+    let (order, backups) = (lasting(&cores, "p", "Bo"), cores.scheme.back_up(SOUTH));
+    cores.scheme.restore(&backups);
+    centre.hub.expel("south").wait().unwrap();
+    _ = banks[1].pay(Order { to: Payee::Alias("@north".into()), ..order.clone() });
+    world.advance(A_WHILE);
+    cores.under_a_fast_clock(1);
+    assert_eq!(cores.look_up(1, "p"), []);
+    centre.hub.admit("south", banks[1].address().wait().unwrap()).wait().unwrap();
+    assert_eq!((cores.pay(&order), cores.check()), ("committed".into(), 100));
+}
+
+#[test]
+fn a_repeat_does_not_revive_an_order_that_an_earlier_bank_gave_up_under_a_fast_clock() {
+    let mut were_given_up = 0;
+    for steps in 0..16 {
+        let world = sandboxed();
+        let mut cores = Cores::with_earlier(&world, 0);
+        let Scheme { banks, ledgers, kernels, centre, directory, .. } = cores.scheme;
+        let other = Centre::new(&world, directory, ledgers, banks);
+        banks.iter().for_each(|it| it.join(centre.kernel.address_of("hub")).wait().unwrap());
+        other.hub.expel("north").wait().unwrap();
+        assert_eq!(cores.pay(&cores.order("first", "Bo", 1)), "committed");
+        let order = lasting(&cores, "p", "Bo");
+        _ = banks[0].pay(&order);
+        world.run();
+        cores.books[1].read(&world);
+        _ = cores.books[1].core.answer(cores.books[1].open());
+        (0..steps).for_each(|_| _ = world.step());
+        world.cut(kernels[0], centre.kernel);
+        banks[0].join(other.kernel.address_of("hub")).wait().unwrap();
+        world.skew_clock(kernels[0], DAY_MS);
+        world.advance(A_WHILE);
+        world.skew_clock(kernels[0], 0);
+        if cores.look_up(0, "p").is_empty() {
+            were_given_up += 1;
+            cores.upgrade(0);
+            assert_eq!(fate(banks[0].pay(&order).wait()), "error: not_allowed");
+            world.heal();
+            world.advance(A_WHILE);
+            assert_eq!(ledgers[0].balance(ACCOUNT).wait().unwrap().balance, -1, "{steps}");
+        }
+    }
+    assert!(were_given_up > 0);
+}
+
+#[test]
+fn an_offer_that_an_earlier_bank_released_under_a_fast_clock_is_not_paid_once_that_is_lost() {
+    let world = sandboxed();
+    let mut cores = Cores::with_earlier(&world, 1);
+    let Scheme { banks, kernels, centre, .. } = cores.scheme;
+    let (order, backups) = (lasting(&cores, "p", "Bo"), cores.scheme.back_up(SOUTH));
+    let paying = banks[0].pay(&order);
+    world.run();
+    cores.books[1].read(&world);
+    let verdicts = cores.books[1].open();
+    world.cut(kernels[0], centre.kernel);
+    cores.under_a_fast_clock(1);
+    cores.books[1].read(&world);
+    assert_eq!(cores.books[1].open(), []);
+    cores.scheme.restore(&backups);
+    cores.upgrade(1);
+    world.heal();
+    world.advance(A_WHILE);
+    // It was long on its way.
+    cores.books[1].core.answer(verdicts).wait().unwrap();
+    assert!(fate(cores.finish(paying)).starts_with("refunded"));
+    assert_eq!(cores.check(), 0);
+}
+
+/// Either bank runs 3ff6ef27, and is upgraded at any point. The other is restored from any point.
+#[test]
+fn a_payment_to_or_from_an_earlier_bank_has_one_key_and_one_end() {
+    for seed in 0..36 {
+        let (world, mut random) = (sandboxed(), fastrand::Rng::with_seed(seed));
+        let (earlier, is_cancelled) = (seed as usize % 2, seed % 3 == 0);
+        let mut cores = Cores::with_earlier(&world, earlier);
+        let (order, north) = (lasting(&cores, "p", "Bo"), cores.scheme.banks[0]);
+        let (upgraded_at, saved_at, mut backups) = (random.u8(..5), random.u8(..3), Vec::new());
+        for stage in 0..3 {
+            if stage == upgraded_at {
+                cores.upgrade(earlier);
+            }
+            if stage == saved_at {
+                backups = cores.scheme.back_up([SOUTH, NORTH][earlier]);
+            }
+            match stage {
+                0 => _ = north.pay(&order),
+                1 if is_cancelled => _ = north.cancel(ACCOUNT, "p"),
+                _ => cores.work(3),
+            }
+            world.advance(A_WHILE);
+        }
+        let (expected, total) = if is_cancelled { ("refunded", 0) } else { ("committed", 100) };
+        assert_eq!((cores.check(), cores.books[1].ends.len()), (total, 1), "seed {seed}");
+        for backups in [vec![], backups] {
+            cores.scheme.restore(&backups);
+            let repeat = cores.pay(&order);
+            assert!(repeat.starts_with(expected), "seed {seed}: {repeat}");
+        }
+        if !is_cancelled {
+            assert_eq!((cores.check(), cores.books[1].ends.len()), (total, 1), "seed {seed}");
+            assert_eq!(cores.pay(&Order { details: Some(details("Cy")), ..order }), "error: paid_before");
+            for bank in 0..2 {
+                assert_eq!(
+                    cores.look_up(bank, "p"),
+                    [(State::Committed, Some(details("Bo")))],
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_bank_that_is_restored_to_before_its_upgrade_gets_its_details_back_with_that() {
+    for bank in 0..2 {
+        let world = sandboxed();
+        let mut cores = Cores::with_earlier(&world, bank);
+        let backups = cores.scheme.back_up([NORTH, SOUTH][bank]);
+        cores.upgrade(bank);
+        let order = cores.order("p", "Bo", 100);
+        assert_eq!((cores.pay(&order), cores.check()), ("committed".into(), 100));
+        cores.scheme.restore(&backups);
+        assert_eq!(cores.check(), 100);
+        cores.upgrade(bank);
+        assert_eq!((cores.check(), cores.pay(&order)), (100, "committed".into()));
+        assert_eq!(cores.look_up(bank, "p"), [(State::Committed, Some(details("Bo")))], "{bank}");
+    }
+}
