@@ -14,7 +14,7 @@ use crate::{
     refusal::{Refusal, Result},
     status::system_reference,
     transfer::{Carried, NOT_PROVIDED, account_at, kind_of},
-    values::{Day, now_ms},
+    values::{Day, date_time, day, now_ms},
     xml::Element,
 };
 
@@ -32,13 +32,18 @@ pub struct Claims<'a> {
     accounts: [Option<&'a str>; 2],
     /// Whom the message itself is from and for.
     route: [Option<&'a Element>; 2],
+    /// The message's own. The worker's clock would have its repeat name a later day's payment.
+    sent_on: Option<Day>,
 }
 
 impl<'a> Claims<'a> {
     pub fn read(message: &Message<'a>) -> Result<Self> {
         let references = message.original()?;
+        let dated = [message.transaction()?, Some(message.group)].map(|it| day(it?, "IntrBkSttlmDt").ok()?);
+        let created = || message.group.text_at("CreDtTm").ok()?.and_then(date_time);
+        let sent_on = dated[0].or(dated[1]).or_else(created);
         let Some(transaction) = message.transaction()? else {
-            return Ok(Self { references, ..Self::default() });
+            return Ok(Self { references, sent_on, ..Self::default() });
         };
         let find = |path| transaction.find(path);
         let agent = |name| Ok::<_, Refusal>(find(name)?.or(message.group.find(name)?));
@@ -46,6 +51,7 @@ impl<'a> Claims<'a> {
         let amounts = [find("OrgnlIntrBkSttlmAmt")?, find("OrgnlTxRef/IntrBkSttlmAmt")?];
         Ok(Self {
             references,
+            sent_on,
             system_reference: transaction.text_at("OrgnlClrSysRef")?,
             amounts: amounts.into_iter().flatten().collect(),
             agents: [find("OrgnlTxRef/DbtrAgt")?, find("OrgnlTxRef/CdtrAgt")?],
@@ -56,11 +62,11 @@ impl<'a> Claims<'a> {
 
     /// The settlement dates that are searched.
     pub fn days(&self) -> RangeInclusive<u64> {
-        let today = Day::of(now_ms()).0;
+        let Day(own) = self.sent_on.unwrap_or_else(|| Day::of(now_ms()));
         match (self.references.day, self.references.creation_day()) {
             (Some(Day(day)), _) => day..=day,
             (_, Some(Day(created))) => created.saturating_sub(1)..=created + 4,
-            _ => today - 5..=today + 1,
+            _ => own.saturating_sub(5)..=own + 1,
         }
     }
 

@@ -378,6 +378,21 @@ async fn a_rejected_return_is_not_paid_after_a_restore_has_given_its_part_to_ano
 }
 
 #[tokio::test]
+async fn a_return_that_gives_no_date_goes_by_its_own_and_not_by_the_day_on_which_it_comes() {
+    let mut shop = Workshop::new();
+    let (_network, [north, south, _]) = banks(&mut shop).await;
+    let today = jiff::Timestamp::now().strftime("%F").to_string();
+    for payment in [PAYMENT.to_owned(), PAYMENT.replace("2026-03-02", &today)] {
+        assert_eq!(tokio::join!(north.post(&payment), south.accept()).0, "200 ACSC");
+    }
+    south.has(9000).await;
+    assert_eq!(tokio::join!(south.post(RETURN), north.accept()).0, "200 ACSC");
+    let undated = RETURN.replace("<OrgnlIntrBkSttlmDt>2026-03-02</OrgnlIntrBkSttlmDt>", "");
+    assert_eq!(south.post(&undated).await, "409 AM05");
+    south.has(8500).await;
+}
+
+#[tokio::test]
 async fn a_cores_own_code_comes_as_it_was_given_and_no_restore_makes_its_offer_pending_again() {
     let mut shop = Workshop::new();
     let (_network, [mut north, south, _]) = banks(&mut shop).await;

@@ -140,6 +140,9 @@ pub struct Bank {
     /// Those of them that one may have had.
     #[map(name = "unanswered")]
     unanswered: Map<String, ()>,
+    /// The answers that calls have yet to take, for each of those that is being presented.
+    #[map(name = "presentings")]
+    presentings: Map<String, Vec<Promise<RequestState>>>,
     /// So are these six. The terms and the end of each request that has been pruned.
     #[map(name = "pruned_requests")]
     pruned_requests: Map<String, RequestStatus>,
@@ -417,6 +420,7 @@ impl Vat for Bank {
             addresses: Map::new(),
             unpresented: Map::new(),
             unanswered: Map::new(),
+            presentings: Map::new(),
             pruned_requests: Map::new(),
             paying_banks: Map::new(),
             first_names: Map::new(),

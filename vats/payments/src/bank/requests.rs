@@ -114,11 +114,15 @@ async fn present(this: Ref<Bank>, request: &Request) -> Result<RequestStatus> {
     log::recorded(this, subject).await?;
     // Another call may have found that it has no payer, which frees its ID.
     this.read(|bank| bank.sent_before(request))?.ok_or_else(|| crate::under_way(&request.id))?;
-    let state = match hub {
-        Ok(hub) => relayed(this, hub.with_expiry(PATIENCE).present(bank, demand)).await,
+    let answer = hub.map(|hub| hub.with_expiry(PATIENCE).present(bank, demand));
+    let state = match answer.clone() {
+        Ok(answer) => {
+            this.update(|bank| bank.begin_presenting(&request.id, answer));
+            relayed(this, answer).await
+        }
         Err(error) => Err(error),
     };
-    let status = this.update(|bank| bank.hear_of_request(this, request, &state));
+    let status = this.update(|bank| bank.hear_of_request(this, request, answer.clone().ok(), &state));
     if status.is_err() {
         // An error takes back its own crank.
         sleep(Duration::ZERO).await;
@@ -274,7 +278,26 @@ impl Bank {
         self.change_request(id, state);
     }
 
+    fn begin_presenting(&mut self, id: &str, answer: Promise<RequestState>) {
+        if self.unpresented.contains(id) {
+            let mut answers = self.presentings.get(id).unwrap_or_default();
+            answers.push(answer);
+            self.presentings.insert(id, &answers);
+        }
+    }
+
+    /// Returns whether any presenting but this one may have reached a payer's bank, or may yet.
+    fn leave_others(&mut self, id: &str, own: Option<Promise<RequestState>>) -> bool {
+        let Some(mut others) = self.presentings.remove(id) else { return false };
+        let is_refusal = |it: &Error| it.code() == Some(Code::Threw) && is_lasting(it);
+        others.retain(|it| {
+            Some(*it) != own && !it.settled().is_some_and(|it| it.is_err_and(|it| is_refusal(&it)))
+        });
+        (!others.is_empty()).then(|| self.presentings.insert(id, &others)).is_some()
+    }
+
     fn end_presenting(&mut self, id: &str) -> Option<()> {
+        self.presentings.remove(id);
         self.unanswered.remove(id);
         self.unpresented.remove(id)
     }
@@ -299,9 +322,11 @@ impl Bank {
         &mut self,
         this: Ref<Self>,
         request: &Request,
+        presenting: Option<Promise<RequestState>>,
         answer: &Result<RequestState>,
     ) -> Result<RequestStatus> {
         let id = &request.id;
+        let has_others = self.leave_others(id, presenting);
         match answer {
             Ok(state) => {
                 self.keep_request(this, request)?;
@@ -316,6 +341,7 @@ impl Bank {
                 }
                 return Err(error.clone());
             }
+            Err(_) if has_others => return Err(crate::under_way(id)),
             // These are not the word of the payer's bank.
             Err(error) if self.unanswered.contains(id) && has_code(error, &["no_bank", "not_allowed"]) => {
                 return Err(crate::under_way(id));

@@ -21,7 +21,7 @@ use crate::{
     digest, for_now,
     hub::SwitchCalls,
     is_lasting,
-    messages::{Outcome, REFUNDED_BEFORE, Side, TOO_OLD},
+    messages::{Outcome, PAID_BEFORE, REFUNDED_BEFORE, Side, TOO_OLD},
     refusal, under_way,
 };
 
@@ -109,12 +109,7 @@ impl Bank {
 
     /// Every part under this root that may have a [known outcome](Self::known_outcome). No return is in a lot.
     fn parts_to_look_up(&self, credit: &super::Line, root: &str) -> BTreeSet<u32> {
-        let account = credit.account;
-        let orders = self.orders.iter_from(&(account, root.to_owned()));
-        let orders =
-            orders.map_while(|((its, id), _)| (its == account && id.starts_with(root)).then_some(id));
-        let mut ids = Vec::from_iter(orders.take(MOST_ALIKE));
-        ids.extend(self.ids_with_details(root, MOST_ALIKE));
+        let mut ids = self.ids_sent(credit.account, root, MOST_ALIKE);
         ids.extend(self.history.read(|history| history.ids_of_returns(root, credit, MOST_ALIKE)));
         if ids.len() >= MOST_ALIKE {
             return (1..=MOST_PARTS).collect();
@@ -138,10 +133,11 @@ impl Bank {
     fn draft_return(&self, terms: &Return, lines: &[super::Line]) -> Result<(Payment, Vec<OrderKey>)> {
         let (Return { payment: id, account, .. }, part) = (terms, terms.part.unwrap_or(1));
         let first = lines.first().ok_or_else(|| self.no_payment(terms))?;
-        ensure!(
-            lines.iter().all(|it| it.payer == first.payer),
-            "several have paid under that ID; give the `payer`"
-        );
+        let has_one_payer = lines.iter().all(|it| it.payer == first.payer);
+        if terms.payer.is_none() && !(has_one_payer && self.history.read(super::History::is_whole)) {
+            self.check_is_no_others(terms, root_for(id, first).filter(|_| has_one_payer))?;
+        }
+        ensure!(has_one_payer, "several have paid under that ID; give the `payer`");
         let (Some(payer), Some(root)) = (&first.payer, root_for(id, first)) else {
             bail!(
                 "`{id}` had several payers, or is from before version 0.6, so its line does not say whom to pay"
@@ -198,6 +194,39 @@ impl Bank {
             return Err(refusal("exceeds_payment", format!("only {left} of `{id}` is left to return")));
         }
         Ok((draft(amount)?, refunded.into_iter().map(key).collect()))
+    }
+
+    /// With no `payer`, a return may repeat one to another payer than that of this root: the only one then, or one that is pruned now.
+    fn check_is_no_others(
+        &self,
+        Return { payment, account, part, .. }: &Return,
+        root: Option<String>,
+    ) -> Result<()> {
+        let (stem, ending, most) =
+            (stem(payment), format!("~{}", part.unwrap_or(1)), 2 * MOST_PARTS as usize);
+        let is_others = |id: &String| {
+            id[stem.len()..].strip_suffix(&ending).is_some_and(|whose| whose.len() == 16)
+                && root.as_ref().is_none_or(|root| !id.starts_with(root))
+        };
+        let others = self.ids_sent(*account, &stem, most).into_iter().filter(is_others).take(MOST_ALIKE);
+        for id in others {
+            let why = format!("`{id}` returns one of several payments under that ID; give the `payer`");
+            match self.state_of(&(*account, id)).payment().map(|it| it.outcome) {
+                Some(Outcome::Committed) => return Err(refusal(PAID_BEFORE, why)),
+                Some(Outcome::Pending) => return Err(for_now("under_way", why)),
+                Some(Outcome::Refunded) => bail!("{why}"),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The account's orders that begin so, and perhaps other accounts'.
+    fn ids_sent(&self, account: u64, start: &str, most: usize) -> Vec<String> {
+        let orders = self.orders.iter_from(&(account, start.to_owned()));
+        let orders =
+            orders.map_while(|((its, id), _)| (its == account && id.starts_with(start)).then_some(id));
+        orders.take(most).chain(self.ids_with_details(start, most)).collect()
     }
 
     /// One whose line has been pruned may have been returned, or be on its way back.

@@ -239,3 +239,29 @@ fn a_request_that_an_expelled_bank_may_have_keeps_its_id() {
     let other = Request { payer: "cy@west".into(), ..terms.clone() };
     assert_eq!([ask(&terms), ask(&other)], ["later: under_way", "error: id_used"]);
 }
+
+/// Its payer's bank is expelled, or its own moves to a hub that the payer's has not joined.
+#[test]
+fn a_repeat_that_is_refused_frees_no_id_while_the_first_is_on_its_way() {
+    for (moves, pause_ms) in [false, true].into_iter().flat_map(|it| [0, 100, 2000].map(|ms| (it, ms))) {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let ([north, south, west], centre) = (scheme.banks, scheme.centre);
+        let spare =
+            Centre::new(&world, scheme.directory, scheme.ledgers, scheme.banks).kernel.address_of("hub");
+        let stayers = if moves { &scheme.banks[..2] } else { &scheme.banks[..] };
+        stayers.iter().for_each(|it| it.join(centre.kernel.address_of("hub")).wait().unwrap());
+        south.check_payee("ann@north", None).wait().unwrap();
+        let first = request("fee", 100, scheme.in_an_hour());
+        world.cut(centre.kernel, scheme.kernels[0]);
+        _ = south.request(&first);
+        world.advance(Duration::from_millis(pause_ms));
+        if moves { south.join(&spare) } else { centre.hub.expel("north") }.wait().unwrap();
+        _ = south.request(&first).wait();
+        _ = south.request(Request { payer: "cy@west".into(), ..first }).wait();
+        world.heal();
+        world.advance(Duration::from_secs(5));
+        let asked = [north, west].map(|it| it.requests(1, None, None).wait().unwrap().rows.len());
+        assert_eq!(asked[0] + asked[1], 1, "{moves}, {pause_ms}");
+    }
+}

@@ -152,6 +152,25 @@ fn no_repeat_says_that_nothing_was_returned_while_a_return_may_be_paid() {
 }
 
 #[test]
+fn a_repeat_with_no_payer_returns_no_later_payment_under_that_id() {
+    for prunes in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let south = scheme.banks[1];
+        scheme.pay(0, "x", "bo@south", 100);
+        world.advance(A_WHILE);
+        let between = world.now();
+        assert_eq!(fate(south.return_payment(part(1, 0)).wait()), "committed");
+        scheme.pay(2, "x", "bo@south", 100);
+        while prunes && !south.prune(between).wait().unwrap() {}
+        assert_eq!(fate(south.return_payment(part(1, 0)).wait()), "error: paid_before");
+        assert_eq!(scheme.balances(), [1000, 1100, 900]);
+        let payer = Some(Side { ledger: "west".into(), account: 1 });
+        assert_eq!(fate(south.return_payment(Return { payer, ..part(1, 0) }).wait()), "committed");
+    }
+}
+
+#[test]
 fn an_exchanged_payment_is_returned_only_to_a_payer_that_is_named() {
     let world = World::new();
     let scheme = Scheme::new(&world);
