@@ -22,4 +22,4 @@ These were weighed by reading, and not built.
 
 **Wrong guesses.** That ledgers could keep a code only with a new message: an end already has a note, which they ignore. And that a restored ledger could not tell a first refund from a repeat: a book names the try for which it uses up a key.
 
-E34 is of another kind. A reason does not say who gave it, and that would be a new field in each answer and row that has one.
+E32 was ended with neither: such an offer is [shown as unknown](bugs/released-offer-was-pending-after-a-restore.md). For E26, each payment [has its own key](bugs/like-payment-shared-a-key-or-a-bar.md).
