@@ -5,3 +5,4 @@
   Copies fetch each other's lists by the same offsets.
 - **Fix:** A reading stops at the length that the file had when it began.
 - **Test:** `a_line_that_is_added_during_a_reading_moves_no_offset_past_the_end`, in crates/node/src/revocations.rs.
+- **Cost:** A line that is added during a reading waits for the next.

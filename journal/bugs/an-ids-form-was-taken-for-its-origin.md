@@ -10,3 +10,5 @@ The path for 0.6's command is gone. Such an order is turned away as `unavailable
 **What remains.** Where notes may be missing, the form still counts, since the other choice is to pay twice. That is after a recovery that skipped the log, or an upgrade from 0.6, until the bank has surveyed what is under way; and for the lines that a bank reads before it first catches up. Reserving the form in `pay` was no cure: `settle` does not pass the bank, and times in microseconds have 16 digits.
 
 **Tests.** `no_one_elses_id_uses_up_a_payroll_or_a_request_or_learns_of_it`, with seeds and restores, and `a_payroll_whose_notes_were_skipped_pays_no_one_twice`.
+
+**Cost.** A look-up of the note for each such line. The `payroll` command of 0.6 no longer works.

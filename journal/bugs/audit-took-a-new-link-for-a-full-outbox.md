@@ -8,3 +8,4 @@
   The first two runs did not record their entries' kinds, so for them this is an inference.
 - **Fix:** A marker counts only if it is still there 4.5 s later. Any other entry counts at once, as before.
 - **Test:** `a_links_marker_counts_only_if_it_stays_and_any_other_entry_at_once` in lab/drill/src/drive/audit.rs.
+- **Cost:** An audit that meets a marker takes 4.5 s longer. The kernel is unchanged.

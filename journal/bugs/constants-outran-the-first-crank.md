@@ -6,3 +6,4 @@
 - **Not chosen:** Taking the digests in the top level would spend its fuel and memory, so a program near either limit would still be refused.
 - **Left:** A `Uint8Array` of 8 MiB among the constants makes every call run out of fuel. That used to show at its deployment, and now shows at its first call.
 - **Test:** `a_vat_with_as_many_constants_as_its_top_level_can_make_is_deployed_and_upgraded`. Its tables failed on real processes before the fix.
+- **Cost:** That second, at a start or an upgrade.

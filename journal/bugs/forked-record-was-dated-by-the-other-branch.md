@@ -5,3 +5,4 @@
 - **Fix:** Those reports date only what their own leader brings. Loans already had that rule.
 - **Left:** A message from before the snapshot that arrives after one from after it could do the same. No test has shown that.
 - **Test:** that seed, which fails without the fix.
+- **Cost:** Such a record may be given a greater age than it has. Not measured.

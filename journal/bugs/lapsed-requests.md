@@ -8,3 +8,5 @@ Dated requests lapse, so that a bank's disk stops growing. A reader of that chan
 | A vat that was deployed anew showed a paid request as expired | 0.7 had opened it, and filed no note. The later notes were filed and dropped, so the first stayed alone. | A request lapses only if its first note was filed |
 
 The kind is a thing that is forgotten by one reader and not by another. The tests of pruning had checked that nothing is paid twice, and not what a look-up says afterwards.
+
+**Cost.** A request that 0.7 opened is kept for good.

@@ -4,3 +4,4 @@
 - **Cause:** Each member dialled every other at once, and again whenever a dial was slow. A member's question did not count as its answer.
 - **Fix:** [A few dials at a time, and one greeting for a pair](../starting-together.md).
 - **Tests:** `members_that_start_together_greet_once_and_an_old_disk_among_them_is_fenced` in lab/sim/tests/scenarios/muster.rs, and the seeded model in crates/engine/src/muster/asking/tests.rs.
+- **Cost:** A start among hundreds of paused members waits for their dials in turn, for up to two minutes.

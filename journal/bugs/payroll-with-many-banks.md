@@ -7,3 +7,5 @@
 **Fix.** All names share 16 lists and 256 lone rows. A call gives up its place after a second, so a bank that is away still holds up no other. The bank forgets a name that its hub does not know, and a list that has used up its crank leaves its other rows to `pay_row`.
 
 **Test.** `names_that_are_no_banks_do_not_make_each_list_dearer`. Only the case shows the command's part.
+
+**Cost.** A payroll to over 16 banks has fewer lists under way for each. Not measured.

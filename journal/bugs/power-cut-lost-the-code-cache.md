@@ -5,3 +5,4 @@
 - **Fix:** The file and its folder are synced when a module has been compiled.
 - **Left:** A kernel that waits for another's compiler reads and hashes the file every 25 ms.
 - **Test:** None. It needs a power cut of real files. In [the next such cut](../time-at-full-size.md#power-cuts) no machine stayed behind for so long.
+- **Cost:** Two syncs for each module that is compiled.

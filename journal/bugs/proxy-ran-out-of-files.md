@@ -5,3 +5,4 @@
   A connection that was accepted could also be reset for lack of its second socket.
 - **Fix:** It makes that socket first, leaves an eighth of the files to others, and keeps a listener's turn until it has no connection waiting.
 - **Test:** `connections_wait_while_files_are_short_and_none_is_lost` in lab/proxy/tests/files.rs.
+- **Cost:** The proxy carries an eighth fewer connections. The kernel is unchanged.

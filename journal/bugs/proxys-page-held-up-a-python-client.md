@@ -7,3 +7,5 @@
 **Fix.** A try that ends in time, however it ends, is not late.
 
 **Test.** `test_a_request_that_a_proxy_turns_away_at_once_holds_up_no_other`.
+
+**Cost.** None.

@@ -4,3 +4,4 @@
 - **Cause:** An act whose tries are still kept is looked at again a second later. With a short `keep_for` and more such acts than one call takes, the first were due again before the last had been seen.
 - **Fix:** Once a pass has put an act off, it keeps its horizon until it is done.
 - **Test:** That seed.
+- **Cost:** What falls due during a pass waits for the next.

@@ -5,3 +5,4 @@
 - **Fix:** A copy lends nothing of a term that it led, once it knows that the term is forked or that it has gone back.
 - **Left:** A resumed leader that crashes before anyone tells it, and then reaches only the copy that lacks the record, knows neither. That is N3: the holder reaches them too late.
 - **Test:** `a_resumed_leader_does_not_lend_its_own_branch_to_a_copy_that_was_down`. Without the fix, 3 of its 40 seeds lose a record and 4 never serve.
+- **Cost:** The others may have to wait for a copy that really followed that term.

@@ -7,3 +7,5 @@
 **Fix.** It asks each hub at which a sending is in doubt, also for the rows that stand in another's way. They [still waited](rows-waited-for-a-hub-that-was-left.md) while the old hub was away (W46).
 
 **Test.** `rows_to_one_account_number_go_on_at_a_new_hub_once_the_old_one_answers`.
+
+**Cost.** A question to each hub at which a sending is in doubt.

@@ -7,3 +7,5 @@
 **Fix.** A plain sleep of up to 100 ms is a pause in work that has been let in, so it passes the timers that are held back. Up to 4,096 do, so short sleeps cannot become a flood of their own. The list is only in memory. Pacing each vat apart would have needed an index of timers by vat, and so a new format.
 
 **Test.** `a_short_sleep_does_not_wait_for_a_flood_of_deadlines`.
+
+**Cost.** Memory for up to 4,096 timers, which a held deadline may have to wait behind.
