@@ -18,6 +18,15 @@ pub async fn create(shop: &mut Workshop) -> (Network, At, [SocketAddr; 1]) {
     (network, at, port)
 }
 
+/// With a reader's URL, which the backup `saved` has.
+async fn with_a_saved_url(shop: &mut Workshop) -> (Network, At, String) {
+    let (network, at, _) = create(shop).await;
+    let url = reader(&at, "ledger").await;
+    at.ok("backup saved").await;
+    until_listed(&at, "listed").await;
+    (network, at, url)
+}
+
 /// With the one that leads, and one that follows.
 pub async fn three_copies() -> (Network, At, Slot) {
     let network = Network::create(Options { kernels: 1, copies: 3, ..World::options() }).unwrap();
@@ -153,10 +162,7 @@ async fn a_revocation_is_not_confirmed_until_a_restore_would_know_of_it() {
 #[tokio::test]
 async fn a_revocation_that_a_crash_kept_off_the_list_is_listed_by_its_repeat() {
     let mut shop = Workshop::new();
-    let (network, at, _) = create(&mut shop).await;
-    let revoked = reader(&at, "ledger").await;
-    at.ok("backup saved").await;
-    until_listed(&at, "listed").await;
+    let (network, at, revoked) = with_a_saved_url(&mut shop).await;
     // A write to a pipe that no one reads hangs.
     let (list, aside) = (at.0.join("urls.revoked"), at.0.join("aside"));
     fs::rename(&list, &aside).unwrap();
@@ -441,10 +447,7 @@ async fn a_withdrawal_follows_what_was_made_through_urls_that_have_lapsed() {
 #[tokio::test]
 async fn a_restore_suspends_urls_if_a_revocation_was_lost_before_it_could_be_listed() {
     let mut shop = Workshop::new();
-    let (network, at, _) = create(&mut shop).await;
-    let revoked = reader(&at, "ledger").await;
-    at.ok("backup saved").await;
-    until_listed(&at, "listed").await;
+    let (network, at, revoked) = with_a_saved_url(&mut shop).await;
     let (list, aside) = (at.0.join("urls.revoked"), at.0.join("aside"));
     fs::rename(&list, &aside).and_then(|()| fs::create_dir(&list)).unwrap();
     at.ok(format_args!("url revoke {revoked} --yes")).await;
