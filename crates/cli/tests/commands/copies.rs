@@ -446,7 +446,10 @@ async fn a_rotation_ends_no_link_between_copies_and_a_backup_opens_with_the_key_
         eventually("it switched", async || copy.run("key switch --yes").await.code == Some(0)).await;
     }
     eventually("no link had the old key", async || links().is_disjoint(&before)).await;
-    copies[0].ok(format_args!("key saved {}", copies[0].ok("key show").await)).await;
+    for copy in &copies {
+        copy.ok(format_args!("key saved {}", copy.ok("key show").await)).await;
+    }
+    copies[0].ok("copies hand-over").await;
     let early = network.root().join("early");
     copies[0].ok(format_args!("backup {early:?}")).await;
     let early = std::io::BufReader::new(std::fs::File::open(early).unwrap());
