@@ -4,7 +4,10 @@ use std::{
     collections::VecDeque,
     io::Read,
     str::FromStr,
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -18,7 +21,7 @@ use vatkeep_wire::KernelId;
 
 use crate::{
     Key, Place, Time,
-    layout::{FORMAT, HORIZONS, Horizon, Label, Name, STREAMS},
+    layout::{FIRST_FORMAT, FORMAT, HORIZONS, Horizon, Label, Name, STREAMS},
     listing::walk,
 };
 
@@ -65,6 +68,8 @@ pub struct Archive {
     place: Arc<Place>,
     key: Key,
     pub(crate) label: Label,
+    /// The latest of any object that has been read.
+    pub(crate) format: Arc<AtomicU32>,
     pub(crate) end_path: Option<Arc<std::path::Path>>,
 }
 
@@ -91,18 +96,19 @@ impl Archive {
 
     pub fn create(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
         let archive = Self::unlabelled(place, key, kernel)?;
-        archive.put_new(Name::Label, archive.seal(Name::Label, &archive.label), 0)?;
+        archive.put_new(Name::Label, archive.seal(FIRST_FORMAT, Name::Label, &archive.label), 0)?;
         Ok(archive)
     }
 
     /// It makes no request. Only for a [`crate::Shipper`], which reads the label before it writes.
     pub fn unlabelled(place: Place, key: Key, kernel: KernelId) -> Result<Self> {
         let label = Label { kernel, random: crate::random() };
-        Ok(Self { objects: place.connect()?, place: Arc::new(place), key, label, end_path: None })
+        let format = Arc::new(FIRST_FORMAT.into());
+        Ok(Self { objects: place.connect()?, place: Arc::new(place), key, label, format, end_path: None })
     }
 
-    pub(crate) fn seal(&self, name: Name, contents: &impl Serialize) -> Bytes {
-        let whole = (FORMAT, name.to_string(), contents);
+    pub(crate) fn seal(&self, format: u32, name: Name, contents: &impl Serialize) -> Bytes {
+        let whole = (format, name.to_string(), contents);
         let seal = || -> Result<Vec<u8>> {
             let bytes = postcard::experimental::serialized_size(&whole)?;
             // With room for the header and the tags, nothing is copied again.
@@ -169,7 +175,10 @@ impl Archive {
         };
         plain.extend([0; ADDED_FIELDS]);
         let contents = match postcard::take_from_bytes::<(u32, &str)>(&plain) {
-            Ok(((FORMAT, its_name), rest)) if its_name == name.to_string() => postcard::from_bytes(rest).ok(),
+            Ok(((format @ FIRST_FORMAT..=FORMAT, its_name), rest)) if its_name == name.to_string() => {
+                self.format.fetch_max(format, Relaxed);
+                postcard::from_bytes(rest).ok()
+            }
             Ok(((format, _), _)) if format > FORMAT => {
                 bail!("`{name}` has format {format}, and this version reads only formats up to {FORMAT}")
             }

@@ -1,4 +1,4 @@
-//! The objects of an archive. Each but a horizon is an `age` file of a postcard tuple: [`FORMAT`], its name, its contents.
+//! The objects of an archive. Each but a horizon is an `age` file of a postcard tuple: its format, its name, its contents.
 //!
 //! | Name | Holds |
 //! |---|---|
@@ -9,7 +9,7 @@
 //! | `streams/ID/rows/THOUSANDS/NUMBER` | some [`Rows`] |
 //!
 //! The folders of a thousand let a new leader find the last piece in two short listings. A reader ignores fields after those
-//! that it knows, and takes any that are absent for zero, so 0.6 and this release read each other's objects.
+//! that it knows, and takes any that are absent for zero.
 
 use std::{
     collections::BTreeMap,
@@ -26,9 +26,22 @@ use vatkeep_wire::KernelId;
 
 use crate::Time;
 
-pub const FORMAT: u32 = 1;
+/// That of a label, and of the objects of a store whose own is at most [`LAST_STORE_OF_FIRST`].
+pub const FIRST_FORMAT: u32 = 1;
+const LAST_STORE_OF_FIRST: u32 = 4;
+pub const FORMAT: u32 = format_for(vatkeep_store::FORMAT_VERSION);
 pub const STREAMS: &str = "streams";
 pub const HORIZONS: &str = "horizons";
+
+/// So a program that could not open a store of that format does not restore its objects either.
+pub const fn format_for(store: u32) -> u32 {
+    FIRST_FORMAT + store.saturating_sub(LAST_STORE_OF_FIRST)
+}
+
+/// The latest format that the store of an object of this one can have had.
+pub const fn store_format_for(format: u32) -> u32 {
+    LAST_STORE_OF_FIRST + format - FIRST_FORMAT
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
 pub struct StreamId {

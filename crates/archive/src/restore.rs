@@ -1,6 +1,6 @@
 //! From a point in the archive to a store.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
@@ -9,7 +9,7 @@ use vatkeep_store::{Disk, Options, Restoring};
 use crate::{
     Archive, Point,
     bucket::{Fetched, READ_AT_ONCE, in_order},
-    layout::{Name, Piece, Rows},
+    layout::{Name, Piece, Rows, store_format_for},
 };
 
 /// Fewer objects that are longer than this are held at once.
@@ -26,6 +26,8 @@ impl Archive {
         progress: &dyn Fn(u64),
     ) -> Result<()> {
         let mut restoring = Restoring::begin(disk, options, point.base.after)?;
+        let format = || store_format_for(self.format.load(Relaxed));
+        restoring.raise_format(format())?;
         for rows in self.fetch_all::<Rows>(point.base.rows.names(Name::Rows)) {
             let Rows { from, index, chunk } = rows??;
             restoring.add_rows(&chunk, &from, index)?;
@@ -48,6 +50,7 @@ impl Archive {
             }
             progress(bytes);
         }
+        restoring.raise_format(format())?;
         Ok(restoring.finish()?)
     }
 

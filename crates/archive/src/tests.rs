@@ -455,3 +455,17 @@ fn pruning_keeps_the_start_of_a_stream_whose_last_piece_arrived_after_the_horizo
         assert_eq!(site.streams().len(), streams);
     }
 }
+
+#[test]
+fn a_program_that_reads_only_the_first_format_can_restore_no_object_of_a_present_store() {
+    let site = Site::new();
+    let rows = site.boot(&SimDisk::new(1), 1).work(20).catch_up().stop();
+    site.assert_has(Time::LATEST, None, &rows);
+    let (disk, tools) = (Arc::new(SimDisk::new(2)), Options { may_raise_format: || false, ..options() });
+    site.archive
+        .restore(&site.archive.find(Time::LATEST, None).unwrap(), disk.clone(), tools, &drop)
+        .unwrap();
+    assert_eq!(Store::open(disk, tools).unwrap().format(), vatkeep_store::FORMAT_VERSION);
+    let format = |name| age::decrypt(&site.key.0.0, &fs::read(site.path(name)).unwrap()).unwrap()[0];
+    assert!(site.names().len() > 2 && site.names().into_iter().all(|name| format(name) == 2));
+}

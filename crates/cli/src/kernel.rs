@@ -186,7 +186,7 @@ impl Restore {
 /// Of a stopped kernel's store. An empty one has files too, once a kernel has refused to start on it.
 pub fn is_empty(operator: &Operator) -> Result<bool> {
     let disk = Arc::new(RealDisk::open(operator.dir.store_path())?);
-    Ok(Store::open(disk, vatkeep_store::Options::default())?.is_empty())
+    Ok(Store::open(disk, vatkeep_store::Options::for_tools())?.is_empty())
 }
 
 pub fn stopped(operator: &Operator) -> Result<DirLock> {

@@ -73,7 +73,7 @@ pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
         "this store has been moved elsewhere; back the kernel up there"
     );
     // A store that cannot boot, or a roster with a mistake in it, must not prevent a backup.
-    let store = Store::open(disk.clone(), Options::default())?;
+    let store = Store::open(disk.clone(), Options::for_tools())?;
     if let Ok(Ok(Some(mode))) =
         boot::unless_unreadable(|| boot::stored_kernel(&config, &store).map(|it| Some(it?.status().mode)))
     {
@@ -83,7 +83,9 @@ pub fn backup_stopped(dir: &Dir, to: &Path) -> Result<()> {
     let history = History::read_to_replace(dir, &config);
     let own_keys = history.as_ref().and_then(|it| Some(it.in_force().member(config.id)?.keys.clone()));
     let keys = own_recipients(dir, &dir.key()?, &own_keys.unwrap_or_default(), history.as_ref())?;
-    write_backup(to, |file| keys::seal(&keys, file, |to| Store::backup_stopped(disk, Options::default(), to)))
+    write_backup(to, |file| {
+        keys::seal(&keys, file, |to| Store::backup_stopped(disk, Options::for_tools(), to))
+    })
 }
 
 struct Parts(mpsc::Sender<Vec<u8>>);
@@ -216,8 +218,8 @@ pub fn restore_with(dir: &Dir, fill: impl FnOnce(Arc<dyn Disk>, Options) -> Resu
     let disk = Arc::new(RealDisk::open(dir.store_path())?);
     // Ending the backup's incarnation is a separate decision. Nor may a restore that is cut short leave an empty store that starts.
     dir.cancel_new_incarnation()?;
-    fill(disk.clone(), Options::default())?;
-    let usable = boot::check(&config, &Store::open(disk.clone(), Options::default())?);
+    fill(disk.clone(), Options::for_tools())?;
+    let usable = boot::check(&config, &Store::open(disk.clone(), Options::for_tools())?);
     let usable = usable.with_context(|| format!("cannot restore that into {}", dir.store_path().display()));
     usable.or_else(|error| Store::erase(&*disk).map_err(Into::into).and(Err(error)))
 }

@@ -216,7 +216,7 @@ impl Dir {
     /// The operator's explicit step: the next start begins an incarnation, on what the store holds.
     pub fn new_incarnation(&self) -> Result<()> {
         let (config, _stopped) = (self.config()?, self.lock()?);
-        let store = Store::open(Arc::new(RealDisk::open(self.store_path())?), Options::default())?;
+        let store = Store::open(Arc::new(RealDisk::open(self.store_path())?), Options::for_tools())?;
         let mut text = String::new();
         // Another copy may begin it, and die before it has told this one.
         if config.copies.is_some() {

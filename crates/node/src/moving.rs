@@ -34,7 +34,7 @@ impl Moving {
         let (config, stopped) = (dir.config()?, dir.lock().context("stop the kernel first")?);
         ensure!(config.copies.is_none(), "a kernel with three copies moves by replacing one copy at a time");
         let disk = Arc::new(RealDisk::open(dir.store_path())?);
-        let store = Store::open(disk.clone(), Options::default())?;
+        let store = Store::open(disk.clone(), Options::for_tools())?;
         let kernel = boot::unless_unreadable(|| boot::stored_kernel(&config, &store))??;
         let origin = kernel.context("the store is empty")?.booted_from();
         let last_record = digest(&format!("{} {origin:032x}", config.id), DIGITS);

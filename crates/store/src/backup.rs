@@ -16,15 +16,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk, Error, Options, Progress, Restoring, Result, Share, Store, Tail, Throttle,
+    Disk, Error, FORMAT_VERSION, Options, Progress, Restoring, Result, SHARED_FORMAT, Share, Store, Tail,
+    Throttle,
     pace::{PIECE_BYTES, Turns},
     sum::xxh3_64_with_seed,
     unpack,
 };
 
 const MAGIC: &[u8] = b"vatkeep backup\n";
-const VERSION: u32 = 2;
-/// It has no packed rows. A store that the program of 0.7 may still open gives backups that it can read.
+/// It has no packed rows.
 const PLAIN_VERSION: u32 = 1;
 /// A backup has no indexes, so a restored log counts on from this.
 const ROWS_INDEX: u64 = 1;
@@ -37,6 +37,11 @@ enum Part {
     Record(Bytes),
     End,
     PackedRows(Bytes),
+}
+
+/// So just the programs that could open a store can restore its backups.
+fn version_for(format: u32) -> u32 {
+    PLAIN_VERSION + format.saturating_sub(SHARED_FORMAT)
 }
 
 /// What paces a store's backups.
@@ -75,7 +80,7 @@ impl Store {
         // Entries hold their segments, and a backup can take hours. There are only a few epochs of them.
         let mut tail = Tail(entries).collect::<Result<Vec<_>>>()?;
         tail.extend(self.lineage()?.erasure());
-        let version = if self.is_closed_to_0_7() { VERSION } else { PLAIN_VERSION };
+        let version = version_for(self.format());
         to.write_all(&[MAGIC, &version.to_le_bytes()].concat())?;
         let (mut sum, mut size) = (0, MAGIC.len() as u64 + 4);
         let (mut turns, mut body) = (Turns::new(self.last().index, Instant::now()), Vec::new());
@@ -98,8 +103,8 @@ impl Store {
             io::Result::Ok(throttle.is_none())
         };
         let (began, part): (_, fn(Bytes) -> Part) =
-            (Instant::now(), if version == VERSION { Part::PackedRows } else { Part::Rows });
-        snapshot.set_packing(version == VERSION);
+            (Instant::now(), if version > PLAIN_VERSION { Part::PackedRows } else { Part::Rows });
+        snapshot.set_packing(version > PLAIN_VERSION);
         while let Some(chunk) = snapshot.next_chunk(PIECE_BYTES)? {
             show(Progress::since(Share::default(), snapshot.share()?, began.elapsed().as_micros() as u64));
             let may_hurry = write(part(chunk.into()))?;
@@ -134,11 +139,12 @@ impl Store {
         if read_array::<{ MAGIC.len() }>(&mut from)? != MAGIC {
             return Err(Error::BadBackup("it does not start like one"));
         }
-        match u32::from_le_bytes(read_array(&mut from)?) {
-            VERSION | PLAIN_VERSION => {}
-            _ => return Err(Error::BadBackup("it is of a later format than this version reads")),
+        let version = u32::from_le_bytes(read_array(&mut from)?);
+        if !(PLAIN_VERSION..=version_for(FORMAT_VERSION)).contains(&version) {
+            return Err(Error::BadBackup("it is of a later format than this version reads"));
         }
         let (mut restoring, mut sum) = (Restoring::begin(disk, options, ROWS_INDEX)?, 0);
+        restoring.raise_format(SHARED_FORMAT + version - PLAIN_VERSION)?;
         let (sender, parts) = mpsc::sync_channel::<Result<Part>>(PARTS_AHEAD);
         let filling = thread::spawn(move || {
             loop {

@@ -144,6 +144,11 @@ impl Default for Options {
 }
 
 impl Options {
+    /// For whatever opens a store without running its kernel, and so must shut out no earlier program.
+    pub fn for_tools() -> Self {
+        Self { may_raise_format: || false, ..Self::default() }
+    }
+
     /// Sizes at which a few kilobytes of records reach every rare path.
     pub fn tiny() -> Self {
         Self {

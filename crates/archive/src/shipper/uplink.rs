@@ -10,7 +10,7 @@ use super::tenure::{Job, Tenure};
 use crate::{
     Archive, StreamId, Time,
     bucket::{Fault, READ_AT_ONCE, Unanswered, in_order},
-    layout::{Head, Name},
+    layout::{Head, Name, format_for},
 };
 
 pub(super) struct Uplink {
@@ -58,7 +58,7 @@ impl Uplink {
 
     pub fn put(&self, job: Job, name: Name, contents: &impl Serialize) -> Option<()> {
         let archive = self.archive.lock().clone();
-        let sealed = archive.seal(name, contents);
+        let sealed = archive.seal(format_for(self.tenure.store.format()), name, contents);
         let mut times_unanswered = 0;
         self.insist(job, |archive| {
             let put = archive.put(name, sealed.clone(), times_unanswered);

@@ -53,7 +53,7 @@ async fn for_each_archive(test: impl AsyncFn((usize, PathBuf))) {
 
 /// An upgrade finds a store where it was written, but an unpacked one is a copy, whose vats take it for a restore.
 fn put_in_place(network: &Network, kernel: usize) {
-    let options = vatkeep_store::Options { may_raise_format: || false, ..Default::default() };
+    let options = vatkeep_store::Options::for_tools();
     let open = |slot| Store::open(Arc::new(RealDisk::open(network.store_dir(slot)).unwrap()), options);
     let slots = network.slots().into_iter().filter(|slot| slot.kernel == kernel);
     slots.for_each(|slot| open(slot).unwrap().set_copied(false).unwrap());
@@ -361,7 +361,10 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
             world.network.wipe(slot).unwrap();
         }
         world.at(1).ok("restore k1.backup").await;
+        world.at(1).ok("backup again.backup --yes").await;
         world.at(1).ok("incarnation new --yes").await;
+        let format = if is_before(&archive, BETWEEN) { 3 } else { 4 };
+        assert_eq!(format_of(&world.network, 1.into()), format, "the copies of that release are shut out");
         world.network.start_all().await.unwrap();
         let leader = world.at(world.network.ready(1).await.unwrap());
         keep_urls(&world.network, 1).await;

@@ -35,6 +35,11 @@ impl Restoring {
         Ok(Self { store, ranges, newest_range: index, has_all_rows: false, index, records, record_bytes: 0 })
     }
 
+    /// To that of the store which the rows and records are from.
+    pub fn raise_format(&self, format: u32) -> Result<()> {
+        self.store.raise_format(format)
+    }
+
     /// `chunk` has the next rows, from the key `from` on, as they were at `index`.
     pub fn add_rows(&mut self, chunk: &[u8], from: &[u8], index: u64) -> Result<()> {
         if self.has_all_rows || index < self.index {

@@ -127,3 +127,21 @@ fn the_log_is_recycled_while_a_backup_waits_for_its_own_disk() {
     restore(&other, &to.1).unwrap();
     assert!(recovered(&open(&other).unwrap()).unwrap() == rows);
 }
+
+/// The program that wrote each format reads backups up to the version beside it.
+#[test]
+fn a_backup_keeps_out_the_programs_that_its_store_does() {
+    let options = Options { may_raise_format: || false, ..Options::tiny() };
+    let (store, at) = (Store::open(Arc::new(SimDisk::new(1)), options).unwrap(), "vatkeep backup\n".len());
+    let mut bytes = Vec::new();
+    for (format, version) in [(3, 1), (4, 2), (vatkeep_store::FORMAT_VERSION, 3)] {
+        store.raise_format(format).unwrap();
+        bytes.clear();
+        store.backup(&mut bytes).unwrap();
+        let disk = Arc::new(SimDisk::new(2));
+        Store::restore(disk.clone(), options, &bytes[..]).unwrap();
+        assert_eq!((bytes[at], Store::open(disk, options).unwrap().format()), (version, format));
+    }
+    bytes[at] += 1;
+    assert!(matches!(restore(&SimDisk::new(2), &bytes), Err(Error::BadBackup(_))));
+}
