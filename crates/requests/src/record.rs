@@ -135,6 +135,9 @@ pub struct UrlInfo {
     pub peer: Option<KernelId>,
     /// `None` if it is pinned or revoked.
     pub lease_s: Option<u64>,
+    /// It was pinned after a backup that has been restored.
+    #[serde(default)]
+    pub is_recalled: bool,
 }
 
 /// Cuts short each run of 32 or more hex digits after `prefix`, as in a URL, a shared reference or a recovery key.

@@ -83,12 +83,31 @@ impl Part<'_> {
         let seat = Seat { client, ledger, bank, mandate: entry.mandate(), hubs };
         self.confine_mandate(&seat).await?;
         let users = seat.users().await?;
+        if !self.may_reconnect(&seat, &users).await? {
+            return Ok(());
+        }
         // The others may be dead, so they hold up no move.
         if self.enlist(&seat, entry, &[own], &users, false).await? {
             self.send_through(&seat, own).await?;
         }
         let others = Vec::from_iter(hubs.iter().copied().filter(|it| *it != own));
         self.enlist(&seat, entry, &others, &users, true).await.map(drop)
+    }
+
+    /// To enlist at a hub that has been connected with another mandate replaces that connection.
+    async fn may_reconnect(&mut self, seat: &Seat<'_>, users: &[String]) -> Result<bool> {
+        let hubs = addresses(seat.hubs, "escrow");
+        let mut agrees = true;
+        for user in vat_rows(seat.client, seat.ledger, "escrows").await? {
+            let Some(escrow) = hubs.iter().find(|it| user["escrow"] == **it && !users.contains(it)) else {
+                continue;
+            };
+            let (other, own) = (&user["mandate"], seat.mandate);
+            agrees &= self.confirm(&format!(
+                "{escrow} was connected with the mandate {other}, and the file makes that \"{own}\""
+            ));
+        }
+        Ok(agrees)
     }
 
     /// A kernel that one of the file's references gives it to may go on using it.

@@ -51,7 +51,7 @@ impl<'a> Part<'a> {
             Ok(Some(Drift::Lapsed(_))) => true,
             Ok(Some(Drift::Changed(how))) => self.may_undo(name, &how),
             Err(error) if error.code == Code::NoSuchMethod => {
-                if !self.wanted.vats[vat].module.starts_with("example:") {
+                if !self.wanted.vats[vat].is_shipped() {
                     self.report.unchecked.insert(format!(
                         "{name} cannot be checked for changes that were made by hand, since {vat} has no `drift_of_{method}`."
                     ));

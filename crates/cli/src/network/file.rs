@@ -391,6 +391,10 @@ impl Kernel {
 }
 
 impl Vat {
+    pub fn is_shipped(&self) -> bool {
+        self.module.starts_with("example:")
+    }
+
     pub fn is_party(&self) -> bool {
         matches!(&*self.module, "example:escrow" | "example:ledger")
     }

@@ -10,7 +10,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use vatkeep_client::Ref;
-use vatkeep_kernel::admin::{Command, ObjectInfo, Origin};
+use vatkeep_kernel::admin::{Command, ObjectInfo, Origin, UrlId};
 use vatkeep_wire::{Incarnation, KernelId};
 
 use super::file::Reference;
@@ -36,9 +36,12 @@ pub struct Given {
     /// The URL of each reference that another kernel gave.
     #[serde(default)]
     pub taken: BTreeMap<String, Ref>,
-    /// The incarnation in which each ledger or escrow was last seen to have nothing that this list has forgotten.
+    /// The incarnation in which each vat that recovers was last seen to have nothing that this list has forgotten.
     #[serde(default)]
     pub reviewed: BTreeMap<String, Incarnation>,
+    /// The pinned URLs that have come back from a restore, and that the operator has left in force.
+    #[serde(default)]
+    pub kept: BTreeSet<UrlId>,
     /// The banks that a file has given this kernel's hub, and whether the last still did.
     #[serde(default)]
     pub admitted: BTreeMap<String, bool>,

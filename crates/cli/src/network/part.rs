@@ -104,10 +104,7 @@ impl<'a> Part<'a> {
             }
             self.take_back(Pass::Later).await?;
             if self.report.changed.len() == before {
-                for (vat, _) in vats {
-                    self.attempt(format!("the vat {}", vat.name), async |part| part.review(file, vat).await)
-                        .await;
-                }
+                self.review(file, vats.iter().map(|it| it.0)).await?;
                 return self.given.save(self.operator).await;
             }
         }

@@ -1,22 +1,24 @@
-//! A restore takes the list of what `apply` gave back in time, while a ledger or an escrow comes forward again by its log.
+//! A restore takes the list of what `apply` gave back in time, while a ledger, an escrow or a hub comes forward again by its log.
 //! So it may have a right that a forgotten file gave, which looks like one that was given by hand.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde_json::{Value, json};
 use vatkeep_client::{Code, Ref};
-use vatkeep_kernel::admin::Status;
+use vatkeep_kernel::admin::{Command, Status, UrlId, UrlInfo};
 
 use super::by_name::{is_open, settings};
 use super::file::{NetworkFile, Vat};
 use super::part::Part;
-use crate::paging::vat_rows;
+use crate::operator::ask;
+use crate::paging::{Pages, vat_rows};
 
 const MOST_NAMED: usize = 20;
 
+/// Each shipped vat is asked, since the file may have dropped the very line that would show that it recovers.
 fn may_recover(vat: &Vat) -> bool {
-    vat.is_party() || vat.directory.is_some() || vat.accept.is_some() || vat.pay_by_name
+    vat.is_shipped() || vat.directory.is_some() || vat.accept.is_some() || vat.pay_by_name
 }
 
 fn closed(vat: &str) -> String {
@@ -24,23 +26,64 @@ fn closed(vat: &str) -> String {
 }
 
 impl Part<'_> {
-    /// Waits for a ledger or an escrow that is closed, or has come back with what the file does not give.
-    pub async fn review(&mut self, file: &NetworkFile, vat: &Vat) -> Result<()> {
-        let name = &vat.name;
-        let Some(&root) = self.held.get(&**name).filter(|_| may_recover(vat)) else { return Ok(()) };
-        if self.look(root, "recovery", json!([])).await?["open"] == false {
-            self.wait(closed(name));
-            return Ok(());
-        }
+    /// Waits for each vat that is closed, or has come back with what the file does not give.
+    pub async fn review(&mut self, file: &NetworkFile, vats: impl Iterator<Item = &Vat>) -> Result<()> {
         let Status { incarnation, is_reincarnated, .. } = self.operator.admin.status().await?;
-        if !is_reincarnated || self.given.reviewed.get(name) == Some(&incarnation) {
-            return Ok(());
+        let mut all = BTreeMap::<String, Vec<String>>::new();
+        for vat in vats {
+            let name = &vat.name;
+            let Some(&root) = self.held.get(&**name).filter(|_| may_recover(vat)) else { continue };
+            let review = async |part: &mut Self| {
+                if part.look(root, "recovery", json!([])).await?["open"] == false {
+                    part.wait(closed(name));
+                } else if is_reincarnated && part.given.reviewed.get(name) != Some(&incarnation) {
+                    let strays = part.strays(file, vat, root).await?;
+                    match strays.is_empty() || part.apply.keep.contains(name) {
+                        true => _ = part.given.reviewed.insert(name.clone(), incarnation),
+                        false => _ = all.insert(name.clone(), strays),
+                    }
+                }
+                Ok(())
+            };
+            self.attempt(format!("the vat {name}"), review).await;
         }
-        let mut strays = self.strays(file, vat, root).await?;
-        if strays.is_empty() || self.apply.keep.contains(name) {
-            self.given.reviewed.insert(name.clone(), incarnation);
-            return Ok(());
+        if is_reincarnated {
+            for (vat, id) in self.stray_urls().await? {
+                match self.apply.keep.contains(&vat) {
+                    true => _ = self.given.kept.insert(id),
+                    false => all.entry(vat).or_default().push(format!("the pinned URL {id}")),
+                }
+            }
         }
+        all.into_iter().for_each(|(name, strays)| self.wait_for_strays(&name, strays));
+        Ok(())
+    }
+
+    /// Those that were pinned after the backup, and have come back, with their vats. Any vat may give one again, at any time.
+    async fn stray_urls(&mut self) -> Result<Vec<(String, UrlId)>> {
+        let operator = self.operator;
+        let (mut strays, mut awaited) = (Vec::new(), BTreeSet::new());
+        let take = |urls: Vec<UrlInfo>| {
+            for url in urls.into_iter().filter(|it| it.is_recalled && !self.given.kept.contains(&it.id)) {
+                let is_given = url.local.is_some_and(|object| self.given.gifts.contains_key(&object));
+                match url.vat.filter(|vat| !is_given && self.wanted.vats.contains_key(vat)) {
+                    Some(vat) => strays.push((vat, url.id)),
+                    None => awaited.extend((url.kind == "lost").then_some(url.id)),
+                }
+            }
+            Ok(())
+        };
+        Pages::ALL.walk(async |paging| ask!(operator, Command::Urls { paging } => Urls), take).await?;
+        if !awaited.is_empty() {
+            let lost = async |paging| ask!(operator, Command::LostUrls { paging } => LostUrls);
+            if !awaited.is_subset(&BTreeSet::from_iter(Pages::ALL.collect(lost).await?)) {
+                self.wait("pinned URLs are still coming back from a restore; apply again.".into());
+            }
+        }
+        Ok(strays)
+    }
+
+    fn wait_for_strays(&mut self, name: &str, mut strays: Vec<String>) {
         if strays.len() > MOST_NAMED {
             let more = strays.split_off(MOST_NAMED).len();
             strays.push(format!("and {more} more"));
@@ -50,7 +93,6 @@ impl Part<'_> {
              End those that should end, and to leave the rest in force, apply with --keep {name}.",
             strays.join(", ")
         ));
-        Ok(())
     }
 
     /// Such a vat answers from its backup, which hides what has been changed by hand since.

@@ -82,6 +82,12 @@ impl NetworkFile {
                 ),
             )?;
             require(names.insert(name), named(), "another bank has this name")?;
+            let ledger = self.vats.iter().find(|it| it.kernel == bank.kernel && it.name == "ledger");
+            require(
+                ledger.is_none_or(|it| !it.is_party() || json!(it.args) == json!([bank.currency])),
+                key("currency"),
+                "the `args` of this bank's ledger give it another currency",
+            )?;
             match &bank.hub {
                 Some(hub) => require(hubs.contains(hub), key("hub"), format!("there is no hub at {hub:?}"))?,
                 None => require(
@@ -94,7 +100,8 @@ impl NetworkFile {
         Ok(())
     }
 
-    /// Adds the vats that hubs and banks stand for. One that the file lists itself is taken as it is there.
+    /// Adds the vats that hubs and banks stand for. One that the file lists itself keeps what it has there, and gets the
+    /// arguments if it has none.
     pub fn add_vats_of_scheme(&mut self) {
         let listed =
             self.vats.iter().enumerate().map(|(place, it)| ((it.kernel.clone(), it.name.clone()), place));
@@ -102,7 +109,13 @@ impl NetworkFile {
         let mut add = |entry: String, kernel: &String, name: &str, args, admit_members| match listed
             .get(&(kernel.clone(), name.to_owned()))
         {
-            Some(&place) => self.vats[place].admit_members |= admit_members,
+            Some(&place) => {
+                let vat = &mut self.vats[place];
+                vat.admit_members |= admit_members;
+                if vat.args.is_empty() {
+                    vat.args = Arguments::of(args);
+                }
+            }
             None => self.vats.push(Vat {
                 kernel: kernel.clone(),
                 name: name.into(),

@@ -172,7 +172,8 @@ async fn after_a_restore_what_a_forgotten_file_gave_is_named_and_what_it_renewed
         alpha.until(format_args!("call {vat} recovery"), r#""open":true"#).await;
     }
     alpha.put("network.toml", file);
-    waits(&alpha, "--yes", r#"`accept_members`, the mandate "forgotten". End"#).await;
+    crate::harness::eventually("URLs were back", async || !alpha.ok("url list").await.contains("lost")).await;
+    waits(&alpha, "--yes", r#"have: `accept_members`, the mandate "forgotten", the pinned URL"#).await;
     finishes(&alpha, "--keep ledger").await;
 }
 

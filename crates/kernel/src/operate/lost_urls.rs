@@ -10,6 +10,8 @@ use crate::admin::{AdminError, LostUrls, Page, Paging, UrlId};
 
 /// Where the roster's table has a row: a byte that is 1 if there may be others, and then each ID, in order.
 const LOST: u8 = 5;
+/// A row of the same form, with each that has had a deed while it was lost. Those stay when they are given again.
+const RECALLED: u8 = 8;
 
 type StoredId = [u8; 8];
 
@@ -20,7 +22,11 @@ fn decode(id: &StoredId) -> UrlId {
 impl Operator {
     /// Whether there may be others, and those that are known.
     fn lost_row(&mut self) -> (bool, &[StoredId]) {
-        let row = self.db.roster.get(&LOST).and_then(|row| row.split_first());
+        self.row_of_ids(LOST)
+    }
+
+    fn row_of_ids(&mut self, key: u8) -> (bool, &[StoredId]) {
+        let row = self.db.roster.get(&key).and_then(|row| row.split_first());
         row.map_or((false, &[]), |(flag, ids)| (*flag == 1, ids.as_chunks().0))
     }
 
@@ -43,6 +49,10 @@ impl Operator {
         self.lost_row().1.binary_search(&id.0.to_be_bytes()).is_ok()
     }
 
+    pub(super) fn was_url_lost(&mut self, id: UrlId) -> bool {
+        self.row_of_ids(RECALLED).1.binary_search(&id.0.to_be_bytes()).is_ok()
+    }
+
     /// Adds those that are `missing`, and forgets those that were `taken_back`. Returns how many are new.
     pub(super) fn note_lost_urls(&mut self, missing: BTreeSet<UrlId>, taken_back: &BTreeSet<UrlId>) -> usize {
         let known = self.lost_ids();
@@ -55,17 +65,22 @@ impl Operator {
     }
 
     pub(crate) fn set_url_lost(&mut self, id: UrlId, is_lost: bool) {
+        self.set_in_row(LOST, id, is_lost);
+        is_lost.then(|| self.set_in_row(RECALLED, id, true));
+    }
+
+    fn set_in_row(&mut self, key: u8, id: UrlId, is_in: bool) {
         let id = id.0.to_be_bytes();
-        let found = self.lost_row().1.binary_search(&id);
-        if found.is_ok() == is_lost {
+        let found = self.row_of_ids(key).1.binary_search(&id);
+        if found.is_ok() == is_in {
             return;
         }
-        if self.db.roster.get(&LOST).is_none() {
-            self.save_lost_row(false, &BTreeSet::new());
+        if self.db.roster.get(&key).is_none() {
+            self.db.roster.put(key, vec![0].into());
         }
-        let row = self.db.roster.get_mut(&LOST).expect("it was just made");
+        let row = self.db.roster.get_mut(&key).expect("it was just made");
         let at = 1 + size_of::<StoredId>() * found.unwrap_or_else(|place| place);
-        if is_lost {
+        if is_in {
             row.splice(at..at, id);
         } else {
             row.drain(at..at + id.len());

@@ -218,7 +218,11 @@ impl Kernel {
             Command::Breaks { paging } => Answer::Breaks(self.survey().list_breaks_page(paging)),
             Command::Actions { paging } => Answer::Actions(self.survey().list_actions(paging)),
             Command::Head => Answer::Head(self.operator.db.head.get(&0).cloned().unwrap_or_default()),
-            Command::Urls { paging } => Answer::Urls(self.survey().list_urls(paging)),
+            Command::Urls { paging } => {
+                let mut page = self.survey().list_urls(paging);
+                page.rows.iter_mut().for_each(|url| url.is_recalled = self.operator.was_url_lost(url.id));
+                Answer::Urls(page)
+            }
             Command::KeyedUrls { paging } => Answer::KeyedUrls(self.survey().list_keyed_urls(paging)),
             Command::LostUrls { paging } => Answer::LostUrls(self.operator.list_lost_urls(paging)),
             Command::Sources { paging } => {

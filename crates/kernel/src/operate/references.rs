@@ -142,13 +142,14 @@ impl Kernel {
         format!("{why}; the URL from an earlier import stays pinned until `vatkeep url revoke {url}`")
     }
 
-    /// The object's one URL of this kind. Making that is recorded as `action`.
+    /// The object's one URL of this kind. Making that is recorded as `action`, and may wait for the disk.
     fn introduction(&mut self, id: ObjectId, action: String) -> Token {
         if let Some(token) = self.clients.rows().introductions.get(&id) {
             return *token;
         }
         let token = ClientStep::of(self).new_url(id.into(), true);
         ClientStep::of(self).note_introduction(id, token);
+        ClientStep::of(self).draw_deed(token);
         self.record_action(action);
         token
     }

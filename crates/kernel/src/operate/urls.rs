@@ -292,6 +292,7 @@ impl Survey<'_> {
         };
         let lease_s =
             target.and(lease).map(|(due_ms, _)| due_ms.saturating_sub(self.clock.uptime_ms()) / 1000);
-        UrlInfo { id, kind: kind.into(), local: target.map(Slot::number), vat, peer, lease_s }
+        let local = target.map(Slot::number);
+        UrlInfo { id, kind: kind.into(), local, vat, peer, lease_s, is_recalled: false }
     }
 }

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{BANKS, DIRECTORY, HUBS, OPENING, Scheme, file};
+use crate::harness::eventually;
 
 #[derive(Clone)]
 struct Entry {
@@ -23,10 +24,13 @@ enum Edit {
     Expel,
     Disconnect,
     ExpelAndRestore,
+    OpenAndRestore,
+    GiveAndRestore,
+    Narrow,
     StrayHub,
 }
 
-const EDITS: [Edit; 10] = {
+const EDITS: [Edit; 13] = {
     use Edit::*;
     [
         Rename,
@@ -38,6 +42,9 @@ const EDITS: [Edit; 10] = {
         Expel,
         Disconnect,
         ExpelAndRestore,
+        OpenAndRestore,
+        GiveAndRestore,
+        Narrow,
         StrayHub,
     ]
 };
@@ -123,6 +130,14 @@ impl Trial {
         assert_eq!(self.membership().await, before, "{edit:?}");
     }
 
+    async fn restore(&self, kernel: usize, backup: &str, party: &str) {
+        let at = self.scheme.at(kernel);
+        self.scheme.0.kill(kernel);
+        at.ok(format_args!("restore {backup} --new-incarnation --yes")).await;
+        self.scheme.restart(kernel).await;
+        at.until(format_args!("call {party} recovery"), r#""open":true"#).await;
+    }
+
     async fn make(&mut self, edit: Edit) {
         self.random.shuffle(&mut self.banks);
         let (mut edited, hub) = (self.banks.clone(), HUBS[self.random.usize(..2)]);
@@ -164,11 +179,51 @@ impl Trial {
                 at.ok("backup hub.backup").await;
                 self.converge(edit).await;
                 at.ok(format_args!("call hub expel '\"{name}\"'")).await;
-                self.scheme.0.kill(hub);
-                at.ok("restore hub.backup --new-incarnation --yes").await;
-                self.scheme.restart(hub).await;
-                at.open("escrow").await;
+                self.restore(hub, "hub.backup", "escrow").await;
                 self.check_is_noticed(edit, [hub, kernel]).await;
+            }
+            Edit::OpenAndRestore => {
+                at.ok("backup closed.backup").await;
+                let open = text(&edited).replace("[[hub]]", "[[hub]]\nadmit_members = true");
+                self.scheme.at(0).put("open.toml", open);
+                at.ok("apply open.toml --yes").await;
+                self.restore(hub, "closed.backup", "escrow").await;
+                let ran = at.run("apply network.toml --yes").await;
+                assert!(ran.code == Some(3) && ran.out.contains("`admit_members`"), "{ran:#?}");
+                at.ok("call hub admit_members false").await;
+            }
+            Edit::GiveAndRestore => {
+                let bank = self.scheme.at(kernel);
+                bank.ok("backup bank.backup").await;
+                let payer = "name = 'app'\nvat = 'bank'\nmethod = 'payer'\nargs = [[[1, 1]]]";
+                bank.put(
+                    "app.toml",
+                    text(&edited) + &format!("[[reference]]\nkernel = 'k{kernel}'\n{payer}"),
+                );
+                bank.ok("apply app.toml --yes --references given").await;
+                let given = std::fs::read_to_string(bank.0.with_file_name("given/app.ref")).unwrap();
+                let url = bank.ok(format_args!("ref import {given}")).await;
+                self.restore(kernel, "bank.backup", "ledger").await;
+                let call = format!("call {url} nothing");
+                eventually("it came back", async || bank.run(&call).await.err.contains("it has pay")).await;
+                let ran = bank.until("apply network.toml --yes", "the pinned URL").await;
+                assert_eq!(ran.code, Some(3), "{ran:#?}");
+                for named in ran.out.split("the pinned URL ").skip(1) {
+                    bank.ok(format_args!("url revoke {} --yes", &named[.."url:".len() + 16])).await;
+                }
+                bank.refuses(call, "UrlRevoked").await;
+            }
+            Edit::Narrow => {
+                let bank = self.scheme.at(kernel);
+                let terms = json!({ "debit": [[2, 2]], "limit": 5 });
+                let narrow = bank.ok(format_args!("call ledger mandate '\"narrow\"' '{terms}'")).await;
+                let narrow: Value = serde_json::from_str(&narrow).unwrap();
+                let narrow = bank.ok(format_args!("ref share {}", narrow["$ref"])).await;
+                let narrow = json!({ "$ref": at.ok(format_args!("ref import {narrow}")).await });
+                at.ok(format_args!("call escrow connect '\"{name}\"' '{narrow}'")).await;
+                let users = bank.call("ledger escrows").await;
+                assert_eq!(bank.run("apply network.toml").await.code, Some(3));
+                assert_eq!(bank.call("ledger escrows").await, users);
             }
             Edit::StrayHub => {
                 let stray = text(&edited) + &format!("[[hub]]\nkernel = 'k{DIRECTORY}'\n");
@@ -233,4 +288,17 @@ async fn references_that_become_a_bank_keep_its_connection_and_its_mandate() {
         assert!(!said.contains("Admitted") && !said.contains("Revoked"), "{said}");
         assert_eq!(scheme.pay(BANKS[0], id, BANKS[1]).await, json!(["committed", null]));
     }
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_also_listed_as_a_vat_has_its_banks_currency() {
+    let scheme = Scheme::new().await;
+    let at = scheme.at(DIRECTORY);
+    let listed =
+        file(&[(DIRECTORY, 1)]) + "[[vat]]\nkernel = 'k0'\nname = 'ledger'\nmodule = 'example:ledger'\n";
+    at.put("network.toml", listed.clone() + "args = ['JPY']");
+    at.refuses("apply network.toml", "another currency").await;
+    at.put("network.toml", listed);
+    at.run("apply network.toml").await;
+    assert_eq!(at.call("ledger summary").await["currency"], "EUR");
 }
