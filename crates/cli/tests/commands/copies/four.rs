@@ -1,5 +1,6 @@
 //! Four copies, which outlast two faults.
 
+use vatkeep_client::node::NodeCommand;
 use vatkeep_local::{Network, Options, Slot};
 use vatkeep_node::Config;
 
@@ -32,19 +33,30 @@ async fn beside_a_dead_machine_two_copies_crash_and_the_third_is_resumed_from_a_
     }
     config.save(&future.0.join("kernel.toml")).unwrap();
     let running = shop.start(&future);
-    for slot in [dead, holder] {
+    for slot in [dead, lagging, holder] {
         network.route(slot, resumed, copies);
         network.start(slot).unwrap();
     }
+    for slot in [dead, holder] {
+        world.at(slot).until("status", ALL_SOUND).await;
+    }
+    network.kill(lagging);
     world.settle("second", 7).await;
 
     drop(running);
     [dead, holder].into_iter().for_each(|slot| network.kill(slot));
     network.resume(resumed);
+    network.route(lagging, resumed, network.addresses(resumed).copies);
     network.start(lagging).unwrap();
     world.at(lagging).until("status", "waiting to hear from [1, 4]").await;
     network.route(holder, resumed, network.addresses(resumed).copies);
     network.start(holder).unwrap();
+    for slot in [lagging, holder] {
+        world.at(slot).until("status", "waiting to hear from [1]").await;
+    }
+    for slot in [holder, lagging] {
+        network.admin(slot).node(NodeCommand::JoinWithoutTheOthers).await.unwrap();
+    }
     world.settle("third", 9).await;
     assert_eq!(world.account(1).await, (21, 0));
     world.at(holder).until("check", "down to 3 of four copies; copy 1 is away").await;
