@@ -1,11 +1,13 @@
 //! The kernel thread's loop. It sleeps until there is input or a timer is due, and never polls.
 
 use std::{
+    io,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail};
+use rustix::io::Errno;
 use vatkeep_copies::Copies;
 use vatkeep_gateway::{Port, Role};
 use vatkeep_kernel::admin::AdminError;
@@ -308,7 +310,8 @@ impl EventLoop {
     fn lead(&mut self, Tenure { store, copied, is_space_low, dating, mut log }: Tenure) -> Result<()> {
         let (copies, standby) = (self.copies().map(Copies::status), self.standby.take());
         let booted = match unless_unreadable(|| boot(&self.shared, &store, copied, copies, standby, dating)) {
-            Ok(booted) => booted?,
+            Ok(Ok(booted)) => booted,
+            Ok(Err(error)) => return as_passing(error).map(|error| log.fail(error)),
             Err(error) => {
                 log.fail(error);
                 return Ok(());
@@ -403,5 +406,16 @@ impl EventLoop {
         (self.running, self.home.loan) = (None, None);
         self.shared.alarm(Condition::Space, None);
         lock(&self.shared.figures).store = None;
+    }
+}
+
+/// A boot also reads the directory's own files. If the machine failed at that, it is tried again like a failed read of the store.
+fn as_passing(error: anyhow::Error) -> Result<Error> {
+    let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>());
+    match cause.and_then(Errno::from_io_error) {
+        Some(errno @ (Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::IO)) => {
+            Ok(Error::Io { kind: errno.kind(), message: format!("{error:#}") })
+        }
+        _ => Err(error),
     }
 }

@@ -308,3 +308,29 @@ async fn an_open_settlement_commits_after_all_copies_restart_and_another_leads()
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_copy_that_is_elected_while_it_cannot_read_its_files_tries_again() {
+    let bank = bank_on(odd_network(3)).await;
+    let (network, leader) = (&bank.network, whole(&bank, 1).await);
+    let followers = [1, 2].map(|step| Slot { copy: (leader.copy + step) % 3, ..leader });
+    let paths = |slot| ["incarnation", "kept"].map(|name| network.dir(slot).join(name));
+    for [file, kept] in followers.map(paths) {
+        until(async || fs::rename(&file, &kept), Result::is_ok).await.unwrap();
+        // Reading that gives `EIO`.
+        symlink("/proc/self/mem", file).unwrap();
+    }
+
+    network.kill(leader);
+    let has_tried = |slot| {
+        let log = fs::read_to_string(network.log(slot)).unwrap();
+        log.contains("no longer leads: the disk failed: cannot read") || network.exit_status(slot).is_some()
+    };
+    until(async || followers.map(has_tried), |tried| tried.contains(&true)).await;
+    followers.map(paths).into_iter().for_each(|[file, kept]| fs::rename(kept, file).unwrap());
+
+    assert_eq!(followers.map(|slot| network.exit_status(slot)), [None; 2]);
+    network.start(leader).unwrap();
+    whole(&bank, 1).await;
+    bank.pay().await;
+}
