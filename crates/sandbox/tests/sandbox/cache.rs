@@ -1,6 +1,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::thread;
 use std::time::UNIX_EPOCH;
 
@@ -116,4 +117,30 @@ fn a_module_that_leaves_the_store_leaves_a_cache_that_is_not_shared() {
         vatkeep_sandbox::Sandbox::new(compiler).purge(code);
         assert_eq!(files(&cache).len(), usize::from(is_shared));
     }
+}
+
+/// What this process has synced, with its length at the time.
+static SYNCED: Mutex<Vec<(PathBuf, u64)>> = Mutex::new(Vec::new());
+
+/// Takes the place of the C library's, throughout these tests, since only a power cut would otherwise show a sync.
+#[unsafe(no_mangle)]
+extern "C" fn fsync(descriptor: i32) -> i32 {
+    let link = format!("/proc/self/fd/{descriptor}");
+    let synced = fs::read_link(&link).ok().zip(fs::metadata(&link).map(|it| it.len()).ok());
+    SYNCED.lock().unwrap().extend(synced);
+    0
+}
+
+#[test]
+fn compiled_code_and_the_names_that_lead_to_it_are_synced_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let home = dir.path().canonicalize().unwrap();
+    let cache = home.join("cache");
+    assert_runs(&cache, "one");
+    assert_runs(&cache, "one");
+
+    let synced = Vec::from_iter(SYNCED.lock().unwrap().iter().filter(|it| it.0.starts_with(&home)).cloned());
+    let whole =
+        [files(&cache).remove(0), cache, home].map(|path| (path.clone(), path.metadata().unwrap().len()));
+    assert_eq!(synced, whole);
 }
