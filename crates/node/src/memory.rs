@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path};
 
+use vatkeep_gateway::Limits as PortLimits;
 use vatkeep_kernel::Limits;
 
 /// Less would not hold a kernel's buffers.
@@ -10,6 +11,9 @@ pub const LEAST_MEMORY_BYTES: u64 = 32 << 20;
 const EPOCHS_PER_BUDGET: u64 = 64;
 /// Any shorter would save less than the kernel's other buffers take.
 const LEAST_EPOCH_BYTES: u64 = 2 << 20;
+/// A connection takes 13 KiB while it is idle, and up to 60 with a long head.
+const BUDGET_PER_CONNECTION: u64 = 128 << 10;
+const LEAST_CONNECTIONS: usize = 512;
 /// For a machine that does not say.
 const ASSUMED_MACHINE_BYTES: u64 = 1 << 30;
 
@@ -46,14 +50,17 @@ impl Memory {
         Limits { checkpoint_bytes: limits.checkpoint_bytes.min(most_bytes as usize), ..limits }
     }
 
-    /// Requests that have been read, and that the kernel has not reached.
-    pub fn untaken_bytes(self) -> usize {
-        (self.budget_bytes / 16) as usize
-    }
-
-    /// Requests that are partly read.
-    pub fn unfinished_bytes(self) -> usize {
-        (self.budget_bytes / 8) as usize
+    /// A connection's buffers are not counted, so a small budget has fewer, unless its operator has chosen how many.
+    pub fn fit_port(self, limits: PortLimits) -> PortLimits {
+        let share = |parts| (self.budget_bytes / parts) as usize;
+        let is_chosen = limits.connections != PortLimits::default().connections;
+        let most = if is_chosen { usize::MAX } else { share(BUDGET_PER_CONNECTION).max(LEAST_CONNECTIONS) };
+        PortLimits {
+            connections: limits.connections.min(most),
+            untaken_bytes: limits.untaken_bytes.min(share(16)),
+            unfinished_bytes: limits.unfinished_bytes.min(share(8)),
+            ..limits
+        }
     }
 }
 
@@ -90,6 +97,17 @@ mod tests {
             [2, 2, 8, 16, 16]
         );
         assert_eq!(epoch_mib(32, Limits { checkpoint_bytes: 64 << 20, ..Limits::default() }), 64);
+    }
+
+    #[test]
+    fn a_small_budget_has_fewer_connections_unless_their_number_is_set() {
+        let places =
+            |budget_mib: u64, limits| Memory::new(Some(budget_mib << 20)).fit_port(limits).connections;
+        assert_eq!(
+            [32, 128, 512, 65_536].map(|it| places(it, PortLimits::default())),
+            [512, 1024, 4096, 4096]
+        );
+        assert_eq!(places(32, PortLimits { connections: 9000, ..PortLimits::default() }), 9000);
     }
 
     #[test]

@@ -148,11 +148,7 @@ fn begin(dir: &Dir, disk: Arc<dyn Disk>, side: Handle, hangups: Signal) -> Resul
         listen: config.client_listen,
         admin_socket: dir.admin_socket(),
         tls: shared.certificate.as_ref().map(Certificate::server_config).transpose()?,
-        limits: vatkeep_gateway::Limits {
-            untaken_bytes: config.clients.untaken_bytes.min(config.memory().untaken_bytes()),
-            unfinished_bytes: config.clients.unfinished_bytes.min(config.memory().unfinished_bytes()),
-            ..config.clients
-        },
+        limits: config.memory().fit_port(config.clients),
     })?
     .with_public_address(config.client_url.as_deref())
     .with_relayed(relayed);
