@@ -4,4 +4,5 @@
 - **Cause:** One record that a follower had synced first made all of the leader's wait count, though that follower had synced nothing since. The same held if the followers' disks were the first to go on, and for a kernel that was stuck on its disk.
 - **Fix:** A leader is [timed against its followers](../shown-to-be-quicker.md) on the same entries.
 - **Tests:** `no_stall_of_all_the_disks_moves_the_lead_whichever_is_the_first_to_stop_or_to_go_on`. The test on real processes passed 24 runs of 24 at a load of 90 on 32 cores.
+- **A slip in the fix:** At first only a leader that ran a kernel gave its followers entries to prove its lag, so one whose disk hung as it was elected never said so. `a_leader_whose_disk_hangs_before_its_kernel_has_begun_says_so` shows that.
 - **Cost:** A hung disk is found one sync of a follower's later, and a beat at the least.

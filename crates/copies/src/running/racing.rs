@@ -91,7 +91,7 @@ impl Running {
 
     /// Gives every copy an entry to sync that is no record, and no traffic.
     pub(super) fn probe(&mut self) {
-        if self.tickets.is_some() && self.leads() && self.node.raft.lead_transferee.is_none() {
+        if self.leads() && self.node.raft.lead_transferee.is_none() {
             self.node.propose_all([Vec::new()]);
             self.traffic.overlook_entry();
         }

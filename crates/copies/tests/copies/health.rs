@@ -142,6 +142,20 @@ fn a_leader_whose_kernel_waits_to_read_a_hung_disk_hands_over_even_if_it_was_qui
 }
 
 #[test]
+fn a_leader_whose_disk_hangs_before_its_kernel_has_begun_says_so() {
+    let mut world = World::with_seed(3);
+    let (old, [new, _]) = (world.leader(), world.followers());
+    world.reading = false;
+    world.run_ms(1000);
+    world.machine(new).disk_hangs = true;
+    world.power_off(old);
+    world.core(new).lost(old);
+    world.run_until("it was elected", |world| world.status(new).leader == Some(new));
+    world.run_ms(2500);
+    assert_eq!(world.status(new).copies[new as usize - 1].trouble, Some(Trouble::Hung));
+}
+
+#[test]
 fn a_kernel_that_waits_while_all_three_disks_stall_keeps_the_lead() {
     let mut world = World::with_seed(4);
     let (leader, term) = (world.leader(), world.status(1).term);

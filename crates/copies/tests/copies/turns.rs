@@ -65,19 +65,24 @@ fn a_disk_that_hangs_for_good_still_loses_the_lead_and_patience_fades() {
     }
 }
 
+/// For a step of 100 ms.
+fn crowd(world: &mut World, step: u64, slow_until_step: &mut [u64; 3]) {
+    for (copy, until_step) in (1..).zip(slow_until_step) {
+        if step >= *until_step + 40 && world.rng.u8(..40) == 0 {
+            *until_step = step + world.rng.u64(20..50);
+        }
+        let machine = world.machine(copy);
+        (machine.sync_us, machine.delay_us) = if step < *until_step { (60_000, 4000) } else { (2000, 0) };
+    }
+}
+
 /// Each machine has spells of a few seconds, at times of its own, in which its disk and its messages are slow, and its
 /// kernel now and then waits 200 ms for that disk. Returns how many terms they cost, less one for each time that
 /// such waits came in a row for longer than the 0.5 s that count as a hang.
 fn run_crowded(world: &mut World, seconds: u64) -> u64 {
     let (mut term, mut slow_until_step, mut waits_in_a_row) = (world.status(1).term, [0; 3], 0);
     for step in 0..10 * seconds {
-        for (copy, until_step) in (1..).zip(&mut slow_until_step) {
-            if step >= *until_step + 40 && world.rng.u8(..40) == 0 {
-                *until_step = step + world.rng.u64(20..50);
-            }
-            let machine = world.machine(copy);
-            (machine.sync_us, machine.delay_us) = if step < *until_step { (60_000, 4000) } else { (2000, 0) };
-        }
+        crowd(world, step, &mut slow_until_step);
         let leader = world.leader();
         let is_slow = leader > 0 && step < slow_until_step[leader as usize - 1];
         let waits = is_slow && world.rng.u8(..20) == 0;
@@ -165,6 +170,24 @@ fn no_stall_of_all_the_disks_moves_the_lead_whichever_is_the_first_to_stop_or_to
         }
         assert_eq!((world.leader(), world.status(1).term), (leader, term), "{stalls:?}: {:?}", world.notes);
     });
+}
+
+#[test]
+fn a_kernel_with_little_to_do_keeps_its_leader_too_once_each_machine_has_had_its_spells() {
+    let mut all = Vec::new();
+    for seed in 0..12 {
+        let (mut world, mut slow_until_step) = (World::with_seed(seed), [0; 3]);
+        let moves = [0..600, 600..2400].map(|steps| {
+            let term = world.status(1).term;
+            for step in steps {
+                crowd(&mut world, step, &mut slow_until_step);
+                run_at_pace(&mut world, [100, 500, 1000][seed as usize % 3], 100);
+            }
+            world.status(1).term - term
+        });
+        all.push(moves);
+    }
+    assert!(all.iter().all(|moves| moves[0] <= 2 && moves[1] == 0), "{all:?}");
 }
 
 type Slowing = fn(&mut World, u64);
