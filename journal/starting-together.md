@@ -80,3 +80,4 @@ These were weighed on paper.
 
 **The questions.** Where do the 15 s of `all-restart.toml` go, if its floor is 7.5? Does `bench storm --copies 3` end, and what stalls `returning-members.toml`?
 Each needs 32 cores that do nothing else, and the second 29 GB of disk, so they ran on one borrowed machine.
+And with a second turn in the muster, and a rig that no longer repeats `connect_all`, does `cluster-peak.toml --copies 3` still set up, and how does it come through a power cut of all? That needs the file's 20 machines.
