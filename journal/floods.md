@@ -101,6 +101,17 @@ The two files' limits were set afterwards, to guard these gains. They are not in
 
 ## Members that return together
 
-On an idle machine `returning-members.toml` has a p99 of 3.1 to 3.3 s, and refuses 0.3%. Version 0.7.0 missed it too. The cause was not found.
+On an idle machine `returning-members.toml` has a p99 of 3.1 to 3.3 s, and refuses 0.3%. Version 0.7.0 missed it too.
 A copy with 30 members, a third of their load and 15% of the banks' did not show it: the banks' p99 was 301 ms during the cut and 305 after, on a crowded machine.
 There the members' backlogs stayed in the lane for catching up, and the banks' streams stayed short.
+
+**The cause is the one disk that all 306 kernels share.** On an idle machine of 32 cores, the kernels logged 4,200 syncs of over 100 ms in the five seconds after the cut, and few before. A fifth of the cores stayed idle.
+
+| The stores | The banks' p50 before the cut, ms | Bystanders' p99, ms | Refused, of 844,224 |
+|---|---|---|---|
+| On the disk | 238 | 3,350 | 2,081 |
+| In memory | 24 | 134 | 11 |
+| In memory, on a newer machine | | 108 | None, and it passed |
+
+So that disk is nearly full before the cut. The small copy had too few members to fill it. Why the 11 were refused was not recorded.
+By reading, the burst is larger than the members' backlogs: each then needs its first log segments of 4 MiB, which are written with zeros. That was not measured apart.

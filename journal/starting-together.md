@@ -81,3 +81,29 @@ These were weighed on paper.
 **The questions.** Where do the 15 s of `all-restart.toml` go, if its floor is 7.5? Does `bench storm --copies 3` end, and what stalls `returning-members.toml`?
 Each needs 32 cores that do nothing else, and the second 29 GB of disk, so they ran on one borrowed machine.
 And with a second turn in the muster, and a rig that no longer repeats `connect_all`, does `cluster-peak.toml --copies 3` still set up, and how does it come through a power cut of all? That needs the file's 20 machines.
+
+### One machine
+
+`all-restart.toml` still misses: 14.7, 14.8 and 16.0 s in three runs, with 489,000 to 497,000 connections. The cores are nine tenths busy throughout, so no better pacing can help. To pass, a third of about 440 s of CPU must go.
+
+| | Seconds of CPU, by `perf` |
+|---|---|
+| Starting, and the first cranks after the muster | About 110 |
+| X25519 and Ed25519 | 75 |
+| The rest of the handshakes' threads, half of it in Linux | 95 |
+| The kernels' threads, over half of it in Linux | 95 |
+| The drill's proxy and clients | 65 |
+
+Outside the cryptography, no function has 3%. These were weighed on paper, and none was built.
+
+| Option | Why not |
+|---|---|
+| The handshake's thread answers a stranger's question itself | It saves at most the fourth row, which leaves over 11 s. That thread would need a view of the kernel's tables that has passed the gate. |
+| A faster library for the curves | At most 35 s |
+| Ask one copy at a time, and followers turn the question away | It makes two dials of three, since the leader is unknown. That saves about a fifth of a muster with copies, and nothing here. |
+| Ask only the members that the store has met, and let each first contact leave a mark at one of those | This alone would end the greeting of every pair. But a first contact must then wait while none of those is reachable, or else go unrecorded. And one that lies, or has gone back too, hides the stranger. |
+| A question with no TLS, which only a member that has met the asker follows up | Anyone could learn who has business with whom, and could answer in a member's name. |
+| A note in memory, which shows that the disk has not gone back | It shows nothing after a power cut, nor if a clone ran elsewhere meanwhile. |
+| Elect before the third copy is up | Two copies that have both restarted [cannot know](../crates/copies/src/rejoin.rs) that their disks have all that they confirmed. |
+
+So each way to pass either fences less, or needs members to pass on signed hellos.

@@ -92,8 +92,23 @@ removes or adds one export, and starts them again. The running digest is kept tr
 
 ## With three copies
 
-It has still not been run to its end. It needs about 29 GB, and nothing leaks: with 100 peers each copy had 28 MB, of which 16 were its reserve against a full disk, 8 its log and 4 its rows. Each copy of the hub had 440 MB.
-That run was cut short in its sweep, on a crowded machine.
+It needs 29 GB, and nothing leaks: each of 900 peers' copies has 28 MB, of which 16 are its reserve against a full disk, 8 its log and 4 its rows. The reserve is as large as the rows and the log's next segments, by design. Each copy of the hub has 1.3 GB.
+
+It has now been run to its end once, on 32 cores with the stores in memory, and every answer was right. The machine's host took up to 13 of the cores during the second to fourth rows.
+
+| | Seconds | Its limit | Bystanders' p99, ms |
+|---|---|---|---|
+| Calm | | | 7 |
+| Until all are answered; reconciled | 0.4; 1.7 | 2; 10 | 42 |
+| The same, interrupted | 3.3 | | 206 |
+| Audit | 5.3 | 30 | 53 |
+| Restart | 0.5 | 2 | |
+| Sweep | **158** | 45 | 129 |
+
+So nothing stalls live traffic for seconds once the disk is not shared, but the limit of twice the calm figure is missed. So are those on the idle hub (2.9% of a core) and on needless elections (6, all at peers).
+
+The sweep left most cores idle. With 40 peers it took 9.4 s, which makes 70 for 300 on the hub's one thread. By reckoning the rest is the canvass: the hub's links have closed as idle by then, and it spreads its dials over 250 ms for each member, or 75 s.
+With 150 peers and few references, the links were still open and it all took 2.3 s. Only the release of garbage waits for that, so it was left.
 
 The hub's restart [dropped the swaps that were open](bugs/restart-of-all-copies-was-unmeasured.md), if another copy then led, and that failed the benchmark.
 
