@@ -621,29 +621,28 @@ fn an_order_that_was_given_up_under_a_fast_clock_stays_so_when_its_ledger_takes_
 }
 
 #[test]
-#[should_panic(expected = "it stays closed")]
-fn known_issue_two_books_that_each_overflow_one_account_block_each_other() {
-    assert!(reopens_after_round_trips_of(1 << 61));
-    assert!(reopens_after_round_trips_of(1 << 62), "it stays closed");
-}
-
-fn reopens_after_round_trips_of(amount: i64) -> bool {
-    let world = World::new();
-    let market = Enrolled::new(&world);
-    let spare = market.spare();
-    market.ledgers.iter().for_each(|it| _ = it.open_accounts(9, 1, 0, Some(true)).wait().unwrap());
-    let backups = back_up(&world, &market.banks[..1]);
-    for id in ["a", "b", "c"] {
-        for (through, amount) in [(&market.market, amount), (&spare, -amount)] {
-            let legs =
-                vec![Leg::new(through.tellers[0], 9, amount), Leg::new(through.tellers[1], 9, -amount)];
-            let status = through.escrow.settle(Settlement::new(id, legs)).wait().unwrap();
-            assert_eq!(status.outcome, Outcome::Committed);
+fn books_are_taken_in_any_order_however_large_their_amounts() {
+    for seed in 0..20 {
+        let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new());
+        let market = Enrolled::new(&world);
+        let escrows = [&market.market, &market.spare()];
+        market.ledgers.iter().for_each(|it| _ = it.open_accounts(8, 2, 0, Some(true)).wait().unwrap());
+        let backups = back_up(&world, &market.banks[..1]);
+        for id in 0..30 {
+            // Each escrow pays into one account, and out of the other.
+            let (through, account) = (random.usize(..2), random.u64(8..10));
+            let amount = random.i64(1 << 61..=1 << 62) * if through as u64 == account % 2 { 1 } else { -1 };
+            let [east, west] = escrows[through].tellers;
+            let legs = vec![Leg::new(east, account, amount), Leg::new(west, account, -amount)];
+            _ = escrows[through].escrow.settle(Settlement::new(id.to_string(), legs)).wait();
         }
+        let balances = || market.ledgers[0].balances(None, None).wait().unwrap().rows;
+        let before = balances();
+        restore(&world, &backups);
+        world.advance(10 * A_WHILE);
+        assert!(recovery(market.ledgers[0]).open, "seed {seed}: it stays closed");
+        assert_eq!((balances(), market.alarms(market.banks[0])), (before, vec![]), "seed {seed}");
     }
-    restore(&world, &backups);
-    world.advance(10 * A_WHILE);
-    recovery(market.ledgers[0]).open
 }
 
 #[test]

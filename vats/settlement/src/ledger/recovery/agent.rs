@@ -306,6 +306,7 @@ impl Ledger {
         if connection.lack == Lack::Book {
             connection.gap.get_or_insert_with(|| self.tries.last_try(connection.number));
         }
+        self.recovery.passed_over.remove(tie);
         let gap = connection.gap;
         let earlier_since = self.earlier.since_at(gap);
         let lacks_earlier = earlier_since != Time::NEVER || self.earlier.holds.iter().next().is_some();

@@ -3,6 +3,8 @@
 //! Each was checked when it was first held, and books come in any order, so none is refused for its funds or its key. What
 //! is left overdrawn or paid twice is listed. That takes an escrow that lies, or a ledger that was opened without one.
 
+use std::collections::BTreeMap;
+
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::{Entry, Record};
 
@@ -123,6 +125,10 @@ impl Ledger {
             if lack.is_some() {
                 break;
             }
+            if let Some(account) = self.overflowing(&session.connection, &entry) {
+                self.recovery.passed_over.insert(tie, &account);
+                continue;
+            }
             let booked = match entry {
                 Booked::End { number, .. } | Booked::Try { number, .. } => dates.get(&number).copied(),
                 _ => None,
@@ -185,6 +191,20 @@ impl Ledger {
                 _ => None,
             }
         })
+    }
+
+    /// An account that has no room for an entry's legs. It had, so another book or a later entry will make some.
+    fn overflowing(&self, connection: &Connection, entry: &Booked) -> Option<u64> {
+        let Booked::Try { number, share, end: None | Some((End::Committed, _)), .. } = entry else {
+            return None;
+        };
+        let mut accounts = BTreeMap::new();
+        let overflows = |&&Move { account, amount, .. }: &&Move| {
+            let funds = accounts.entry(account).or_insert_with(|| self.accounts.get(&account));
+            funds.as_mut().is_some_and(|funds| funds.force(account, amount).is_err())
+        };
+        let account = share.moves.iter().find(overflows)?.account;
+        (!self.tries.is_held((connection.number, *number))).then_some(account)
     }
 
     /// For an entry that the ledger `lacks`. Returns whether it was new.
@@ -337,6 +357,9 @@ impl Ledger {
     ) -> Result<()> {
         ensure!(connection.gap.is_some(), "it has asked for no book");
         self.check_takes_books()?;
+        if let Some(account) = self.recovery.passed_over.get(tie) {
+            bail!("its book overflows account {account}, until the rest of the books have come");
+        }
         if absentees.is_empty() {
             self.connections
                 .keep(tie, &Connection { lack: Lack::Nothing, gap: None, floor: 0, ..connection });

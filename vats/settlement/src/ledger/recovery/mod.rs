@@ -57,6 +57,9 @@ pub(super) struct Restoration {
     unasked: Map<Tie, ()>,
     #[map(name = "partial")]
     partial: Map<Tie, EscrowNo>,
+    /// Those whose book must come again, since an entry would have overflowed this account.
+    #[map(name = "passed_over")]
+    passed_over: Map<Tie, u64>,
     /// The connections whose escrow is gone for good.
     #[map(name = "orphaned")]
     orphaned: Map<ConnectionNo, EscrowNo>,
