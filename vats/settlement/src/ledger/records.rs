@@ -59,6 +59,16 @@ fn row_of(share: &PackedShare, rest: &impl serde::Serialize) -> Bytes {
     row.into()
 }
 
+impl PackedShare {
+    /// A full disk lets an end add only 16 KiB more than it frees. So a hold whose commit may need most of that takes the room now.
+    fn room_to_keep(&self) -> usize {
+        const FEW_LEGS: usize = 100;
+        /// For a line's balance, and for what an account's row and its controls may gain.
+        const LEG_BYTES: usize = 64;
+        if self.moves.len() <= FEW_LEGS { 0 } else { self.shown_bytes().len() + LEG_BYTES * self.moves.len() }
+    }
+}
+
 impl Held {
     fn from_row(mut row: &[u8]) -> Self {
         let share = PackedShare::take_stored(&mut row);
@@ -67,7 +77,10 @@ impl Held {
     }
 
     fn to_row(&self) -> Bytes {
-        row_of(&self.share, &(self.since, self.first, self.group, &self.mandate))
+        let mut row = row_of(&self.share, &(self.since, self.first, self.group, &self.mandate));
+        let bytes = row.len() + self.share.room_to_keep();
+        row.resize(bytes, 0);
+        row
     }
 }
 
@@ -535,7 +548,7 @@ impl Tries {
         mandate: Option<&str>,
     ) -> Option<(usize, usize)> {
         let hand = self.hand(connection);
-        if number <= hand.tip.last || share.bytes().len() > MOST_SHARE_BYTES {
+        if number <= hand.tip.last || share.bytes().len() > MOST_SHARE_BYTES || share.room_to_keep() > 0 {
             return None;
         }
         let place =

@@ -335,22 +335,22 @@ fn a_full_disk_takes_every_end_whatever_its_lines_say() {
 }
 
 #[test]
-#[should_panic(expected = "it stays on hold")]
-fn known_issue_a_full_disk_takes_no_commit_of_a_thousand_long_lines() {
-    let world = World::new();
-    let market = Market::native(&world);
-    let (bank, ledger, payee) = market.another_ledger("north", 1 << 60);
-    ledger.open_accounts(1 << 61, 999, 1 << 50, None).wait().unwrap();
-    world.cut(market.hub, market.banks[0]);
-    let credits = (0..999).map(|nth| Leg::new(payee, (1 << 61) + nth, 1));
-    let legs = credits.chain([Leg::new(market.tellers[0], 1, -999)]).collect();
-    let settling = market.escrow.settle(Settlement::new("wages", legs));
-    world.run();
-    world.set_disk_full(bank, true);
-    world.heal();
-    world.advance(Duration::from_secs(5));
-    let has_waited = settling.poll().is_none();
-    world.set_disk_full(bank, false);
-    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
-    assert!(!has_waited, "it stays on hold");
+fn a_full_disk_takes_a_commit_of_any_number_of_lines() {
+    for (count, amount) in [(999, 1), (999, -(1 << 40)), (500, 1 << 50), (101, -1), (100, -(1 << 40))] {
+        let world = World::new();
+        let market = Market::native(&world);
+        let (bank, ledger, teller) = market.another_ledger("north", 1 << 60);
+        ledger.open_accounts(1 << 61, count, 1 << 50, None).wait().unwrap();
+        market.ledgers[0].open_accounts(9, 1, 0, Some(true)).wait().unwrap();
+        world.cut(market.hub, market.banks[0]);
+        let lines = (0..count).map(|nth| Leg::new(teller, (1 << 61) + nth, amount));
+        let legs = lines.chain([Leg::new(market.tellers[0], 9, -amount * count as i64)]).collect();
+        let settling = market.escrow.settle(Settlement::new("wages", legs));
+        world.run();
+        world.set_disk_full(bank, true);
+        world.heal();
+        world.advance(Duration::from_secs(5));
+        let outcome = settling.poll().map(|it| it.unwrap().outcome);
+        assert_eq!(outcome, Some(Outcome::Committed), "{count} lines of {amount} stay on hold");
+    }
 }
