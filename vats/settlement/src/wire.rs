@@ -197,18 +197,24 @@ pub(crate) struct Answer {
     pub times: Option<Times>,
     /// For each refund whose seal the ledger has not taken, by its place. They follow the times, where 3ff6ef27 reads nothing.
     pub grounds: Vec<(u32, Grounds)>,
+    /// The ends that it has left undone. They are among the objections too, as lost, so that an earlier escrow sends them again.
+    pub undone: Vec<u32>,
 }
 
 impl Answer {
+    #[cold]
+    pub fn put_off(&mut self, place: u32) {
+        self.objections.push((place, Objection::Lost));
+        self.undone.push(place);
+    }
+
     pub fn pack(self) -> Option<Bytes> {
-        let Self { objections, times, grounds } = self;
-        match times {
-            None if grounds.is_empty() => (!objections.is_empty()).then(|| pack(&objections)),
-            Some(times) if grounds.is_empty() => Some(pack(&(objections, times))),
-            _ => {
-                Some(pack(&(objections, times.unwrap_or(Times { now: now(), earlier: Vec::new() }), grounds)))
-            }
+        let Self { objections, times, grounds, undone } = self;
+        if grounds.is_empty() && undone.is_empty() {
+            let alone = || (!objections.is_empty()).then(|| pack(&objections));
+            return times.map_or_else(alone, |times| Some(pack(&(&objections, times))));
         }
+        Some(pack(&(objections, times.unwrap_or(Times { now: now(), earlier: Vec::new() }), grounds, undone)))
     }
 }
 
@@ -240,6 +246,6 @@ pub(crate) fn read_answer(answer: Result<Option<Bytes>>, items: usize) -> Result
     let (objections, rest) = postcard::take_from_bytes(&packed)
         .map_err(|error| format!("the ledger's answer cannot be read: {error}"))?;
     let (times, rest) = postcard::take_from_bytes(rest).ok().unzip();
-    let grounds = rest.and_then(|rest| postcard::from_bytes(rest).ok()).unwrap_or_default();
-    Ok(Answer { objections, times, grounds })
+    let (grounds, undone) = rest.and_then(|rest| postcard::from_bytes(rest).ok()).unwrap_or_default();
+    Ok(Answer { objections, times, grounds, undone })
 }

@@ -19,6 +19,8 @@ pub enum Event<'a, T: Terms> {
         /// The ledger is at another kernel.
         is_remote: bool,
     },
+    /// The ledger has left the part's end for another message.
+    Undone(usize),
     /// The host [no longer waits](Attempt::waives_votes) for a vote that it has asked for.
     VoteWaived(usize),
     /// The part's ledger is asked about a repeat under another of its names.
@@ -115,6 +117,9 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             Event::Heard { part, answer, is_vote, is_remote } => {
                 return self.hear(part, answer, is_vote, is_remote);
             }
+            Event::Undone(part) => [Stage::Held, Stage::Absent, Stage::Unknown]
+                .into_iter()
+                .for_each(|it| self.pass(part, it, it)),
             Event::VoteWaived(part) => self.pass(part, Stage::Asked, Stage::Held),
             Event::RecalledElsewhere(part) => self.pass(part, Stage::Recalled, Stage::Done),
             Event::AskAgain(part) => [Stage::Revived, Stage::Unmarked, Stage::Unknown]

@@ -266,9 +266,9 @@ impl Escrow {
         answer: Result<Answer>,
         awaited: &mut Vec<Sent>,
     ) {
-        let (answer, times, grounds) = match answer {
-            Ok(Answer { objections, times, grounds }) => (Ok(objections), times, grounds),
-            Err(error) => (Err(error), None, Vec::new()),
+        let (answer, times, grounds, undone) = match answer {
+            Ok(Answer { objections, times, grounds, undone }) => (Ok(objections), times, grounds, undone),
+            Err(error) => (Err(error), None, Vec::new(), Vec::new()),
         };
         if answer.iter().flatten().any(|(_, it)| wire::is_for_room(it)) {
             self.begin_sweep(this, &message.ledger);
@@ -280,6 +280,11 @@ impl Escrow {
             let Some(it) = find(round, number).filter(|it| it.attempt.parts()[part].is_sent) else {
                 continue;
             };
+            // One that does nothing would be asked again without a pause.
+            if place > 0 && undone.binary_search(&place).is_ok() && it.attempt.end().is_some() {
+                it.attempt.apply(Event::Undone(part));
+                continue;
+            }
             it.attempt.time_answer(part, now);
             if let (Some(times), Some(End::Committed)) = (&times, it.attempt.end()) {
                 it.attempt.note_applied(part, times.of(place));

@@ -1,5 +1,7 @@
 //! Doing one message from an escrow. If it has several items, the accounts, keys and batches that they need are read first,
 //! and each is written once, at the end.
+//!
+//! Each end may take another whole batch. So once the crank is spent, those whose holds are not in hand are put off, and sent again.
 
 use vatkeep_sdk::prelude::*;
 
@@ -30,13 +32,19 @@ impl Ledger {
         }
         let holds = if items.len() > 1 { self.stage(session.connection.number, &items) } else { Vec::new() };
         let (mut holds, mut answer) = (holds.into_iter(), Answer::default());
+        let mut has_ended_one = false;
         for (place, item) in (0..).zip(items) {
             let done = match item {
                 ItemOf::Reserve { number, share, timeout_ms, is_firm, may_wait, .. } => {
                     self.reserve_try(&mut session, number, share, timeout_ms, is_firm, may_wait)
                 }
                 ItemOf::End { number, end, tag, share, note } => {
-                    self.take_hold_to_end(&session, number, end, holds.next().flatten()).and_then(|held| {
+                    let found = holds.next().flatten();
+                    if std::mem::replace(&mut has_ended_one, true) && found.is_none() && is_spent() {
+                        answer.put_off(place);
+                        continue;
+                    }
+                    self.take_hold_to_end(&session, number, end, found).and_then(|held| {
                         let was_held = held.is_some();
                         if end == End::Committed {
                             self.note_time(
@@ -79,7 +87,9 @@ impl Ledger {
             let (share, needs_keys) = match item {
                 ItemOf::Reserve { share, .. } => (Some(share), true),
                 ItemOf::End { number, end, .. } => {
-                    let held = holds.push_mut(self.tries.batched_hold((connection, *number)));
+                    let name = (connection, *number);
+                    let may_read = holds.is_empty() || self.tries.has_in_hand(name) || !is_spent();
+                    let held = holds.push_mut(may_read.then(|| self.tries.batched_hold(name)).flatten());
                     (held.as_ref().map(|it| &it.share), *end != End::Committed)
                 }
                 ItemOf::Recall { .. } => (None, false),

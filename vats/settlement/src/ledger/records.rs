@@ -485,6 +485,10 @@ impl Tries {
         hand
     }
 
+    pub fn has_in_hand(&self, name: TryName) -> bool {
+        self.in_hand(name).is_some()
+    }
+
     /// Takes its batch in hand, if it is held in one.
     pub fn batched_hold(&mut self, name: TryName) -> Option<Held> {
         let (place, batch) = match self.in_hand(name) {

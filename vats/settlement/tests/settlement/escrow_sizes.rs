@@ -132,14 +132,8 @@ fn follow<C>(mut next: impl FnMut(Option<C>) -> Option<C>) {
 
 #[test]
 fn no_mix_of_scattered_work_traps() {
-    // The last three once found a slice of judging, a prune and a message of recalls.
-    seeds((0..13).chain([20, 71, 135])).for_each(do_scattered_work);
-}
-
-#[test]
-#[should_panic(expected = "ledger: the crank read, wrote and sent over")]
-fn known_issue_a_message_whose_ends_are_in_many_batches_passes_a_small_limit() {
-    do_scattered_work(13);
+    // From 13 on, they once found a message of ends, a slice of judging, a prune and a message of recalls.
+    seeds((0..14).chain([20, 71, 135])).for_each(do_scattered_work);
 }
 
 fn do_scattered_work(seed: u64) {
