@@ -2,8 +2,8 @@
 //! the facts. No try ends for a witness's failure.
 //!
 //! Once a ledger has refused or been silent for a second, or if there is none to ask, the facts also go in the log, so that the
-//! directory is their witness. The log keeps them longer, so each search tries a ledger first. An escrow that has no directory
-//! then does without, as does one that has nothing at all elsewhere. Its log says when it begins and ceases to, so that it does not open by itself on a backup that
+//! directory is their witness. The log keeps them longer, so each search tries a ledger first. Only an escrow that has nothing
+//! at all elsewhere does without. Its log says when it begins and ceases to, so that it does not open by itself on a backup that
 //! may lack such tries.
 
 use vatkeep_sdk::prelude::*;
@@ -254,8 +254,7 @@ impl Escrow {
         });
         let witness = witness.map(|it| it.ledger.as_str());
         let has_waited = !answered.is_empty() || search.begun.elapsed() >= TURN;
-        let has_no_other = has_waited && !self.party().read(Party::is_enrolled);
-        let is_waived = witness.is_none() && (has_no_other || !self.can_be_witnessed());
+        let is_waived = witness.is_none() && !self.can_be_witnessed();
         if let (None, Some(refused)) = (witness, answered.last()) {
             self.witnesses.state.last = format!("{}\0", refused.ledger);
         }

@@ -159,9 +159,8 @@ fn an_escrow_that_had_no_witness_opens_only_on_its_operators_word() {
     let market = beside(&world);
     let early = back_up(&world, &[market.hub]);
     market.escrow.gone("directory").wait().unwrap();
-    world.cut(market.hub, market.banks[1]);
+    market.escrow.disconnect(NAMES[1]).wait().unwrap();
     assert_eq!(market.settle_inside("x", 10), Outcome::Committed);
-    world.heal();
     market.enrol(market.escrow, None);
     restore(&world, &back_up(&world, &[market.hub]));
     market.assert_nothing_frozen();
@@ -587,7 +586,7 @@ fn if_all_forget_that_its_only_deal_was_freed_an_account_that_spent_the_money_re
 }
 
 #[test]
-fn an_escrow_with_no_directory_has_a_ledger_elsewhere_as_its_witness_and_does_not_stop_with_it() {
+fn an_escrow_with_no_directory_has_a_ledger_elsewhere_as_its_witness_and_waits_for_that() {
     let world = World::new();
     let market = beside(&world);
     market.escrow.gone("directory").wait().unwrap();
@@ -599,7 +598,17 @@ fn an_escrow_with_no_directory_has_a_ledger_elsewhere_as_its_witness_and_does_no
     assert_eq!((market.outcome("x"), market.balances()[0]), (Some(Outcome::Committed), 990));
 
     world.cut(market.hub, market.banks[1]);
-    assert_eq!(market.settle_inside("y", 10), Outcome::Committed);
+    let settling = market.escrow.settle(market.inside("y", 10));
+    world.advance(A_WHILE);
+    assert!(settling.poll().is_none(), "it is answered with no witness");
+    let refusal = market.escrow.settle(market.inside("z", 10)).wait().unwrap_err();
+    assert_eq!(refusal.data(), Some(Refusal { code: Cause::LedgerUnavailable, repeat: true }));
+    world.heal();
+    assert_eq!(settling.wait().unwrap().outcome, Outcome::Committed);
+    restore(&world, &backups);
+    market.escrow.open_without("directory").wait().unwrap();
+    world.advance(A_WHILE);
+    assert_eq!(market.balances()[0], 980);
 }
 
 #[test]
