@@ -516,7 +516,8 @@ impl Verdicts {
         let (arbiter, id) = (this.read(|it| it.arbiter), deal_name(&settlement).ok_or(UNKNOWN)?);
         let find =
             || arbiter.read(|it| it.deals.get(id).filter(|open| open.deal.settlement == settlement)?.when);
-        if find().is_none() {
+        // Any client can name an arbiter as a deal's `when_from`. One that has lost nothing knows all its own.
+        if find().is_none() && vatkeep_sdk::kernel_may_have_lost_state() {
             let evidence = arbiter.read(|it| it.escrow.evidence(&settlement, None)).await?;
             let funded = evidence.filter(|it| it.status.funded).ok_or(UNKNOWN)?;
             arbiter.update(|it| it.adopt(id, &funded));

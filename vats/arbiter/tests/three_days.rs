@@ -663,11 +663,24 @@ mod client {
 }
 
 #[test]
+fn an_arbiter_that_has_lost_nothing_adopts_no_clients_deal() {
+    name_the_arbiter(false);
+}
+
+#[test]
 #[should_panic(expected = "the name is taken")]
-fn known_issue_an_arbiter_adopts_a_clients_deal_that_names_it() {
+fn known_issue_a_restored_arbiter_adopts_a_clients_deal_that_names_it() {
+    name_the_arbiter(true);
+}
+
+fn name_the_arbiter(is_restored: bool) {
     use client::ClientCalls;
     let world = World::new();
     let (sale, [kernel]) = (Sale::open(&world), world.kernels());
+    if is_restored {
+        world.restore(sale.kernels[0], &world.backup(sale.kernels[0]));
+        sale.arbiter.connect(sale.escrow.desk().wait().unwrap()).wait().unwrap();
+    }
     let teller = |name| sale.escrow.teller(name, Accounts::all()).wait().unwrap();
     let legs = vec![Leg::new(teller("east"), 1, -1), Leg::new(teller("west"), 1, 1)];
     let client = world.deploy::<client::Client>(kernel, "client", client::run, ());
