@@ -93,6 +93,10 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             (Asked | Revived, Declined(reason)) => {
                 // A revoked mandate stores nothing.
                 let lacks_refund = reason.kind() == Kind::NotAllowed && duties.keeps_refund;
+                // A refund would then use up the payers' keys, and yet could not be called one.
+                if lacks_refund && stage == Asked && self.end().is_none() {
+                    self.drop_for(reason.clone());
+                }
                 let (is_repeat, pays) = (reason.kind() == Kind::RefundedBefore, self.terms.pays(part));
                 // A restored escrow takes the reason from a payer's ledger, so that must have the try's, and not its own.
                 let lacks_reason = pays && !is_repeat && self.is_unbarred_refund();

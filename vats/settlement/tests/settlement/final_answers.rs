@@ -128,9 +128,7 @@ fn a_repeat_is_never_pending_again_while_its_escrow_recovers() {
 fn known_issue_a_repeat_beside_its_payer_is_forgotten_if_the_directory_lacks_it() {
     let world = World::new();
     let market = Enrolled::new(&world);
-    let escrow = world.deploy(market.banks[0], "escrow", escrow::run, ());
-    market.enrol(escrow, None);
-    let own = Market { hub: market.banks[0], escrow, tellers: market.connect(escrow), ..market.market };
+    let own = beside_the_payer(&market);
     market.pay("x", 1);
     let backup = back_up(&world, &[own.hub]);
     world.cut(own.hub, market.home);
@@ -139,4 +137,21 @@ fn known_issue_a_repeat_beside_its_payer_is_forgotten_if_the_directory_lacks_it(
     world.heal();
     world.advance(A_WHILE);
     assert!(own.outcome("x").is_some(), "it is unknown");
+}
+
+#[test]
+fn a_payee_that_has_revoked_its_mandate_uses_up_no_id_beside_the_escrow() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let own = beside_the_payer(&market);
+    market.ledgers[1].revoke_mandate("hub").wait().unwrap();
+    own.refuses("x", Cause::NotAllowed);
+    assert_eq!(market.ledgers[0].id_state(1, "x").wait(), Ok(IdState::Unused));
+    own.assert_nothing_frozen();
+}
+
+fn beside_the_payer<'w>(market: &Enrolled<'w>) -> Market<'w> {
+    let escrow = market.world.deploy(market.banks[0], "escrow", escrow::run, ());
+    market.enrol(escrow, None);
+    Market { hub: market.banks[0], escrow, tellers: market.connect(escrow), ..market.market }
 }
