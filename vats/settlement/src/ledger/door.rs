@@ -158,6 +158,7 @@ impl Door {
 }
 
 const MOST_STRANGERS_NAMES: usize = 16;
+const GIVEN_UP: &str = "the ledger has called this escrow `gone`; `connect` it again";
 const BY_GRANT: &str = "call this by its grant";
 
 impl Ledger {
@@ -279,6 +280,9 @@ impl Ledger {
                 Cause::LedgerUnavailable.refusal("the ledger does not know this escrow; `connect` it again")
             );
         };
+        if connection.lack == Lack::Escrow {
+            return Err(Cause::LedgerUnavailable.refusal(GIVEN_UP));
+        }
         if !self.serves(&connection) {
             return Err(Cause::LedgerUnavailable.refusal(IS_CLOSED));
         }

@@ -806,12 +806,12 @@ impl Ledger {
         self.mandates.list(after.as_ref(), limit)
     }
 
-    /// Those that are connected under a mandate that is in force.
+    /// Those that are connected under a mandate that is in force, and have not been given up.
     pub fn escrows(&self, after: Option<Tie>, limit: Option<usize>) -> Result<Page<mandate::User, Tie>> {
         self.check_has_log()?;
         Ok(Page::of(self.connections.after(after.as_ref()), limit, |(escrow, _), connection| {
             self.terms_of(&connection)?.ok()?;
-            let (name, _) = connection.mandate?;
+            let (name, _) = connection.mandate.filter(|_| connection.lack != recovery::Lack::Escrow)?;
             Some(mandate::User { escrow: escrow.clone(), mandate: members::shown_name(&name) })
         }))
     }

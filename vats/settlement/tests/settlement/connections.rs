@@ -195,3 +195,13 @@ fn an_escrow_that_lacks_a_split_calls_no_id_of_that_range_refunded() {
     }
     assert_eq!(market.open_holds(0), 0);
 }
+
+#[test]
+fn an_escrow_that_was_given_up_is_not_listed_and_is_told_so() {
+    let world = World::new();
+    let market = Market::native(&world);
+    market.ledgers[0].gone(market.hub.address_of("escrow")).wait().unwrap();
+    assert!(market.ledgers[0].escrows(None, None).wait().unwrap().rows.is_empty());
+    let refusal = market.settle("x", 1).wait().unwrap_err();
+    assert!(refusal.message().contains("`gone`"), "{refusal}");
+}
