@@ -23,7 +23,7 @@ pub struct Known {
 }
 
 /// Each is as narrow as its reason.
-pub const KNOWN: [Known; 6] = [
+pub const KNOWN: [Known; 7] = [
     Known {
         reason: "a `reason` is for people, and its `code` is the same",
         covers: |found| found.field() == "reason" && found.old.is_string() && found.new.is_string(),
@@ -86,7 +86,27 @@ pub const KNOWN: [Known; 6] = [
                 && found.answers_for(&status["id"], false).any(is_first_refund)
         },
     },
+    Known {
+        reason: "a restored escrow now gives a refund the code that it had, or says that that is unknown",
+        covers: |found| {
+            let id = &found.parent()["id"];
+            let first = || found.earlier(true).find_map(|seen| code_of(id, &seen.value));
+            found.field() == "code"
+                && *found.old == "refunded_before"
+                && (*found.new == "unknown" || first() == Some(found.new))
+        },
+    },
 ];
+
+/// That of the first refund of this ID, anywhere in an answer or a page.
+fn code_of<'a>(id: &Json, json: &'a Json) -> Option<&'a Json> {
+    match json {
+        Json::Object(_) if json["id"] == *id && json["outcome"] == "refunded" => Some(&json["code"]),
+        Json::Object(fields) => fields.values().find_map(|it| code_of(id, it)),
+        Json::Array(rows) => rows.iter().find_map(|it| code_of(id, it)),
+        _ => None,
+    }
+}
 
 /// The escrow whose outcomes a page has.
 fn lister(what: &str) -> Option<&str> {
@@ -106,13 +126,16 @@ impl Difference<'_> {
         steps.iter().fold(whole, |json, step| step.parse::<usize>().map_or(&json[step], |place| &json[place]))
     }
 
-    /// The earlier ones, of the escrow whose answer or page this is, or else of another.
-    fn answers_for(&self, id: &Json, are_its_own: bool) -> impl Iterator<Item = &Json> {
+    /// The earlier answers and pages, of the escrow whose answer or page this is, or else of another.
+    fn earlier(&self, are_its_own: bool) -> impl Iterator<Item = &Seen> {
         let giver =
             |what: &str| what.split_once(": ").and_then(|it| it.1.split(' ').next()).map(str::to_owned);
         let earlier = self.run.iter().take_while(|seen| seen.what != self.what);
-        let given = earlier.filter(move |seen| (giver(&seen.what) == giver(self.what)) == are_its_own);
-        given.map(|seen| &seen.value["result"]).filter(move |result| result["id"] == *id)
+        earlier.filter(move |seen| (giver(&seen.what) == giver(self.what)) == are_its_own)
+    }
+
+    fn answers_for(&self, id: &Json, are_its_own: bool) -> impl Iterator<Item = &Json> {
+        self.earlier(are_its_own).map(|seen| &seen.value["result"]).filter(move |result| result["id"] == *id)
     }
 
     pub fn reason(&self) -> Option<&'static str> {
