@@ -38,6 +38,7 @@ pub enum Cause {
     /// A ledger's hook has not accepted it.
     Screened,
     /// A restore has lost the reason.
+    #[serde(rename = "unknown")]
     Unknown,
 }
 
