@@ -8,6 +8,8 @@
 | A round counted legs, however long its IDs and terms | It is weighed in bytes, of which a leg counts for at least 160. Ordinary payments have less, so their messages are as full as before. | 51 |
 | To tell whether a repeat's first try is held takes that one's batch | Once the crank is spent, a repeat whose batch is open gets `under_way` | 6 |
 | So does a recall | The same | 3 |
+| So does an end whose hold is in another batch (F13) | Once the crank is spent, the ledger leaves it undone and says so. The escrow sends it again at once, and one of an earlier release after a resync. | 0 |
 
-- **What is left (F13):** Seeds 13, 121 and 259, whose ends are each in another batch. An end cannot be refused, and a ledger cannot put off the rest of a message, since later ones would overtake it. An escrow could send ten late ends in a message, but every drain after an outage would then take twenty times the messages, for a limit that no default reaches.
+- **Another wrong guess:** that a ledger cannot put off an end, since later items would overtake it. Nothing needs that order: a trap already had each end sent again alone.
 - **Test:** That one, which now also runs a seed of each cause.
+- **Cost:** None at the default limits, which no message nears.
