@@ -12,9 +12,11 @@ use vatkeep_vats as built;
 use crate::*;
 
 /// The places that version 0.6 may be unable to read. No call that stays on its code reads them after a wait.
-const UNREAD: [&str; 6] = [
+const UNREAD: [&str; 7] = [
     "Bank.maps.sent.",
     "Courier.v1.task.",
+    // No record is given it.
+    "Escrow.maps.records.v1.code.unknown",
     "History.maps.lines.",
     "Ledger.maps.statement.",
     "Notices.maps.rows.",
