@@ -392,7 +392,7 @@ pub(crate) fn ask_for_reading<C: Companion>(this: Ref<C>) -> Promise<bool> {
     })
 }
 
-async fn await_reading<C: Companion>(this: Ref<C>) -> Result<bool> {
+pub(crate) async fn await_reading<C: Companion>(this: Ref<C>) -> Result<bool> {
     hear_reading(this, ask_for_reading(this)).await
 }
 

@@ -18,6 +18,12 @@ const GRACE: Duration = Duration::from_secs(1);
 pub(super) struct Moves {
     last: Option<Moment>,
     bell: Bell,
+    /// Open orders up to this serial number are from a lost history or an earlier vat, whose sendings are not known.
+    #[serde(default, rename = "inherited")]
+    pub inherited: u64,
+    /// Those up to this one may be at a hub that the bank has left.
+    #[serde(default, rename = "left_behind")]
+    left_behind: u64,
 }
 
 #[record]
@@ -36,7 +42,13 @@ impl Bank {
         if self.hub.replace(hub.clone()).is_some_and(|before| before != hub) {
             self.moves.last = Some(Moment::now());
             self.moves.bell.ring();
+            self.moves.left_behind = if self.review.has_ended() { self.moves.inherited } else { self.serial };
         }
+    }
+
+    /// Whether it is open, and no word of the present hub's can say that it will not be paid.
+    pub(super) fn may_be_left_behind(&self, key: &super::OrderKey) -> bool {
+        self.orders.get(key).is_some_and(|it| it.payment.is_open() && it.serial <= self.moves.left_behind)
     }
 
     /// Whether it has stopped waiting for a call that it made then, to a hub that it has left.

@@ -49,6 +49,7 @@ pub(super) async fn go_on(bank: Ref<Bank>) -> Option<Reading> {
                 bank.end_order(&kept, refund(REFUNDED_BEFORE));
             }
         }
+        bank.moves.inherited = bank.serial;
         bank.review = Review { history, after: slice.get(most - 1).map(|(due, _)| *due) };
     });
     Some(Reading::Behind)

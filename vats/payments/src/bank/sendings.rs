@@ -183,9 +183,12 @@ async fn may_have_paid_unseen(bank: Ref<Bank>) -> Result<bool> {
 /// The same, but an ID that a sending may yet take counts as held.
 pub(super) async fn prospect(bank: Ref<Bank>, key: &OrderKey) -> Result<IdState> {
     let state = id_state(bank, key).await?;
-    Ok(if state == IdState::Unused && bank.read(|bank| bank.is_in_doubt(key)) {
-        IdState::Held
-    } else {
-        state
-    })
+    Ok(
+        if state == IdState::Unused && bank.read(|bank| bank.is_in_doubt(key) || bank.may_be_left_behind(key))
+        {
+            IdState::Held
+        } else {
+            state
+        },
+    )
 }

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     MAX_ID_BYTES, PATIENCE, check_text,
-    companion::catch_up,
+    companion::{await_reading, catch_up},
     messages::{Mode, Outcome, REFUNDED_BEFORE, TOO_OLD},
     refusal, under_way,
 };
@@ -199,6 +199,7 @@ pub(super) async fn look_up(bank: Ref<Bank>, key: &OrderKey) -> Result<(Record, 
 
 pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Result<Option<Payment>> {
     match bank.read(|bank| bank.state_of(key)) {
+        Record::Line(_) => return with_all_lines(bank, key).await,
         record if record.is_final() => return Ok(record.payment().cloned()),
         Record::Details(_) => _ = core::show(bank, key, may_wait).await?,
         _ if bank.read(|bank| bank.is_awaited(key, may_wait)) => {
@@ -217,8 +218,15 @@ pub(super) async fn show(bank: Ref<Bank>, key: &OrderKey, may_wait: bool) -> Res
             core::show(bank, key, true).await?;
             bank.read(|bank| bank.known_outcome(key)).map(Some).ok_or_else(|| under_way(&key.1))
         }
+        Record::Line(_) => with_all_lines(bank, key).await,
         record => Ok(record.payment().cloned()),
     }
+}
+
+/// One settlement may debit an account in several lines, and a page or a slice may end between those.
+async fn with_all_lines(bank: Ref<Bank>, key: &OrderKey) -> Result<Option<Payment>> {
+    await_reading(bank).await?;
+    bank.read(|bank| bank.known_outcome(key)).map(Some).ok_or_else(|| paid_and_pruned(&key.1))
 }
 
 /// Waits for a plain order a little. Returns whether to go on.

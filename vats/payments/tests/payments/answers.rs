@@ -251,3 +251,23 @@ fn a_payment_to_an_unknown_bank_does_not_stay_pending_after_its_hub_is_restored(
         assert_eq!(fate(scheme.banks[0].pay(order_to("p", "south", 1, 5)).wait()), "committed");
     }
 }
+
+#[test]
+fn a_payment_that_only_its_lines_tell_of_is_never_shown_with_part_of_its_amount() {
+    const LEGS: i64 = 60;
+    let world = World::with_small_limits();
+    let scheme = Scheme::new(&world);
+    let Centre { escrow, tellers: [north, south, _], .. } = scheme.centre;
+    for nth in 0..15 {
+        let debits = (0..LEGS).map(|_| Leg::new(north, 1, -1));
+        _ = escrow
+            .settle(Settlement::new(nth.to_string(), debits.chain([Leg::new(south, 1, LEGS)]).collect()));
+    }
+    let mut asked = Vec::new();
+    while asked.len() < 3000 && (world.step() || asked.is_empty()) {
+        asked.extend((0..15).map(|nth| scheme.banks[0].payment(1, nth.to_string(), None)));
+        (0..20).for_each(|_| _ = world.step());
+    }
+    let amounts = Vec::from_iter(asked.into_iter().filter_map(|it| Some(it.wait().ok()??.amount)));
+    assert!(!amounts.is_empty() && amounts.iter().all(|it| *it == LEGS), "{amounts:?}");
+}

@@ -447,3 +447,35 @@ fn a_payrolls_rows_to_one_account_number_wait_for_the_hub_that_was_left_only_if_
     }
     assert!(were_stranded > 1);
 }
+
+/// The bank moves to a hub that lacks the payee. Before or after that, it is deployed anew.
+#[test]
+fn no_order_is_refused_that_an_earlier_vat_has_left_at_another_hub() {
+    for moves_first in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let (mut north, kernel, centre) = (scheme.banks[0], scheme.kernels[0], scheme.centre.kernel);
+        let spare = Centre::new(&world, scheme.directory, scheme.ledgers, scheme.banks);
+        spare.escrow.disconnect("south").wait().unwrap();
+        north.join(centre.address_of("hub")).wait().unwrap();
+        world.cut(kernel, centre);
+        let to = Payee::Account { ledger: "south".into(), account: 1 };
+        assert_eq!(fate(north.pay(Order { to, ..queued(&scheme, "q", 1, 100) }).wait()), "queued");
+        world.advance(Duration::from_secs(1));
+        let leave = |bank: Remote<'_, Bank>| bank.join(spare.kernel.address_of("hub")).wait().unwrap();
+        moves_first.then(|| leave(north));
+        world.admin(kernel, vatkeep_testkit::admin::Command::Terminate { vat: "bank".into() }).unwrap();
+        north = world.deploy::<Bank>(kernel, "bank", bank::run, (scheme.ledgers[0].reference(),));
+        (!moves_first).then(|| leave(north));
+        world.advance(Duration::from_secs(8));
+        let shown = || fate(north.payment(1, "q", None).wait().map(Option::unwrap));
+        assert_eq!(shown(), "queued", "{moves_first}");
+        if moves_first {
+            assert_eq!(fate(north.cancel(1, "q").wait()), "refunded cancelled");
+        }
+        world.heal();
+        world.advance(A_WHILE);
+        let end = if moves_first { ("refunded cancelled", OPENING) } else { ("committed", OPENING - 100) };
+        assert_eq!((&shown()[..], scheme.balances()[0]), end);
+    }
+}

@@ -93,7 +93,7 @@ fn a_return_goes_to_the_ledger_that_paid_whatever_its_escrow_called_that() {
 
 #[test]
 fn a_return_that_its_hub_turns_back_is_not_sent_to_another_under_the_first_ones_name() {
-    let mut fates = std::collections::BTreeSet::new();
+    let (mut fates, give) = (Vec::new(), part(1, 0));
     for steps in 0..30 {
         let world = World::new();
         let scheme = Scheme::new(&world);
@@ -101,18 +101,18 @@ fn a_return_that_its_hub_turns_back_is_not_sent_to_another_under_the_first_ones_
         let other = Centre::new(&world, scheme.directory, [wests, souths, norths], [west, south, north]);
         scheme.banks.iter().for_each(|it| it.join(scheme.centre.kernel.address_of("hub")).wait().unwrap());
         scheme.pay(0, "x", "bo@south", 100);
-        let giving = south.return_payment(part(1, 0));
+        let giving = south.return_payment(&give);
         (0..steps).for_each(|_| _ = world.step());
         world.cut(scheme.kernels[1], scheme.centre.kernel);
         scheme.centre.hub.expel("south").wait().unwrap();
         south.join(other.kernel.address_of("hub")).wait().unwrap();
         world.heal();
-        fates.insert(fate(giving.wait()));
+        fates.push(fate(giving.wait()));
         world.advance(A_WHILE);
-        assert_eq!(fate(south.return_payment(part(1, 0)).wait()), "committed", "{steps}");
+        assert_eq!(fate(south.return_payment(&give).wait()), "committed", "{steps}");
         assert_eq!(scheme.balances(), [OPENING; 3], "{steps}");
     }
-    assert!(fates.len() > 1, "{fates:?}");
+    assert!(fates.iter().any(|it| *it != fates[0]), "{fates:?}");
 }
 
 /// Its bank is expelled, moves to a hub that lacks the payer, or prunes the first payment, at any step.

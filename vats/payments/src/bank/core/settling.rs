@@ -289,8 +289,9 @@ async fn ask_ledger(
         it.open_entry(name).map(|it| it.sendings)
     });
     let Some(sendings) = sendings else { return Ok(()) };
-    // An earlier transfer may be on its way, from this history or from one that was lost.
-    let mut is_sure = sendings == 0 && !vatkeep_sdk::kernel_may_have_lost_state();
+    // An earlier transfer may be on its way, from this history, from one that was lost, or from the vat that this one has replaced.
+    let may_have_lost = this.update(|it| it.may_have_lost(terms.deadline.min(now())));
+    let mut is_sure = sendings == 0 && !may_have_lost && !vatkeep_sdk::kernel_may_have_lost_state();
     if !is_sure && terms.deadline < now() {
         // A lost history may have sent it with other details.
         let bar = (name.0.clone(), terms.deadline, terms.account);
