@@ -23,6 +23,8 @@ const FULL_THREAD_PERCENT: u64 = 90;
 const OLDEST: u64 = 1000;
 /// How many alarms, and how many peers in trouble, are named one by one.
 const NAMED: usize = 10;
+/// For so long a kernel may be silent before its copies are asked why.
+const ANSWER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, derive_more::Display)]
 #[serde(rename_all = "snake_case")]
@@ -55,6 +57,19 @@ pub struct Survey {
     pub peers: Vec<Peer>,
 }
 
+/// A kernel answers only once its earlier work is committed, and a leader stays one while its followers' disks hang.
+/// Returns its alarms then.
+async fn until_commits_stop(admin: &Admin) -> String {
+    loop {
+        tokio::time::sleep(ANSWER_PATIENCE).await;
+        let Ok(NodeInfo { copies: Some(info), alarms, .. }) = admin.leaders_info().await else { continue };
+        let followers = info.copies.iter().filter(|copy| copy.voter && copy.number != info.this);
+        if followers.clone().filter(|copy| copy.sound).count() < followers.count().div_ceil(2) {
+            return alarms.join("; ");
+        }
+    }
+}
+
 impl Survey {
     pub async fn take(operator: &Console, asks_leader: bool) -> Result<Self> {
         let this = operator.admin.clone().following_the_lead(false);
@@ -80,29 +95,39 @@ impl Survey {
             survey
                 .add(Severity::Warning, format!("there are {more} more alarms; see `vatkeep status --json`"));
         }
-        match admin.status().await {
-            Ok(status) => {
-                survey.peers = peers(operator).await?;
-                survey.judge_kernel(operator, &status);
-                survey.judge_peers();
-                if status.mode == Mode::Running {
-                    // A kernel from before this question refuses it.
-                    if let Ok(Some(why)) = operator.admin.hindrance().await {
-                        survey.add(Severity::Critical, format!("new calls are not run: {why}"));
-                    }
-                    let fetch = async |paging| Ok(operator.admin.promises(paging).await?);
-                    survey.judge_promises(&Pages::first(OLDEST).collect(fetch).await?);
-                }
-                survey.kernel = Some(status);
+        tokio::select! {
+            asked = survey.ask_kernel(operator, admin) => asked?,
+            why = until_commits_stop(admin) => {
+                survey.add(Severity::Critical, format!("the kernel does not answer, and too few copies are sound: {why}"));
             }
-            Err(error) if error.code == Code::NotLeader && survey.follows().is_some() => {}
-            Err(error) => survey.add(Severity::Critical, error.message),
         }
         if let Some(copies) = survey.node.copies.clone() {
             survey.judge_copy(&copies);
         }
         survey.problems.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
         Ok(survey)
+    }
+
+    async fn ask_kernel(&mut self, operator: &Console, admin: &Admin) -> Result<()> {
+        match admin.status().await {
+            Ok(status) => {
+                self.peers = peers(operator).await?;
+                self.judge_kernel(operator, &status);
+                self.judge_peers();
+                if status.mode == Mode::Running {
+                    // A kernel from before this question refuses it.
+                    if let Ok(Some(why)) = operator.admin.hindrance().await {
+                        self.add(Severity::Critical, format!("new calls are not run: {why}"));
+                    }
+                    let fetch = async |paging| Ok(operator.admin.promises(paging).await?);
+                    self.judge_promises(&Pages::first(OLDEST).collect(fetch).await?);
+                }
+                self.kernel = Some(status);
+            }
+            Err(error) if error.code == Code::NotLeader && self.follows().is_some() => {}
+            Err(error) => self.add(Severity::Critical, error.message),
+        }
+        Ok(())
     }
 
     fn follows(&self) -> Option<u64> {

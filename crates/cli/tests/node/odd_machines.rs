@@ -193,6 +193,30 @@ async fn the_metrics_of_a_single_copy_say_so_for_as_long_as_its_disk_hangs_or_fa
 }
 
 #[tokio::test]
+async fn status_and_check_at_a_leader_name_the_followers_disks_that_keep_its_kernel_from_answering() {
+    let bank = bank_on(odd_network(3)).await;
+    let leader = whole(&bank, 0).await;
+    let flags =
+        [1, 2].map(|nth| bank.network.dir(Slot { copy: (leader.copy + nth) % 3, ..leader }).join("hung"));
+    let ask = async |command| {
+        let mut program = tokio::process::Command::new(env!("CARGO_BIN_EXE_vatkeep"));
+        let output = program.arg("-d").arg(bank.network.dir(leader)).arg(command).kill_on_drop(true).output();
+        String::from_utf8(output.await.unwrap().stdout).unwrap()
+    };
+    flags.iter().for_each(|flag| fs::write(flag, "").unwrap());
+    tokio::join!(bank.pay(), async {
+        for command in ["check", "status"] {
+            until(
+                async || ask(command).await,
+                |out| out.contains("does not answer") && out.contains("has hung"),
+            )
+            .await;
+        }
+        flags.iter().for_each(|flag| fs::remove_file(flag).unwrap());
+    });
+}
+
+#[tokio::test]
 async fn a_disk_that_cannot_pace_its_writes_has_not_failed() {
     let bank = bank_on(odd_network(1)).await;
     fs::write(bank.network.dir(0).join("sandboxed"), "").unwrap();
