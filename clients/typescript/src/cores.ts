@@ -4,7 +4,8 @@ import type { Details, Order, Payment, Return } from "./payments.js";
 import type { Feed } from "./settlement.js";
 import { Typed } from "./typed.js";
 
-export type CoreState = "offered" | "accepted" | "declined" | "committed" | "released" | "too_old" | "unknown";
+export type CoreState =
+  "offered" | "accepted" | "declined" | "committed" | "released" | "too_old" | "unknown";
 
 interface Told {
   key: string;

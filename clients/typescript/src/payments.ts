@@ -200,8 +200,8 @@ export class Bank extends Typed {
     return this.read("currency");
   }
 
-  /** It waits up to 20 s for a notice. */
-  follow(after?: string): Promise<Feed<Notice>> {
+  /** It waits up to 20 s for a notice. After a restore, the rows after the number `last_shared` come anew. */
+  follow(after?: string): Promise<Feed<Notice> & { last_shared?: number }> {
     return this.read("follow", after);
   }
 

@@ -141,6 +141,9 @@ pub struct Page<Row, Cursor = String> {
     pub next: Option<Cursor>,
     /// For a listing that can be followed, whose `next` never ends: whether it has more rows already.
     pub more: Option<bool>,
+    /// For a bank's notices, after a restore: the number after which rows come anew.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_shared: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -143,10 +143,16 @@ class Notice(_Notice, total=False):
     request: RequestStatus
 
 
-class Notices(TypedDict):
+class _Notices(TypedDict):
     rows: list[Notice]
     next: str
     more: bool
+
+
+class Notices(_Notices, total=False):
+    """After a restore, the rows after the number `last_shared` come anew."""
+
+    last_shared: int
 
 
 class _AccountStatement(TypedDict):

@@ -85,9 +85,9 @@ public record Bank(Client client, Ref ref) {
     }
 
     /** Waits for funds. */
-    public Order queuedUntil(long deadline, int priority) {
-      Queueing terms = new Queueing(deadline, priority);
-      return new Order(id, account, to, amount, reference, name, terms, mayWait);
+    public Order queuedUntil(long time, int priority) {
+      Queueing terms = new Queueing(time, priority);
+      return new Order(id, account, to, amount, reference, name, terms, mayWait, deadline, details);
     }
 
     /** No commit is decided after it. */
@@ -176,8 +176,9 @@ public record Bank(Client client, Ref ref) {
   /** It has either a payment or a request. */
   public record Notice(long number, long at, Payment payment, RequestStatus request) {}
 
-  /** Its next never ends. */
-  public record Notices(List<Notice> rows, String next, boolean more) {}
+  /** Its next never ends. After a restore, the rows after the number lastShared come anew. */
+  public record Notices(
+      List<Notice> rows, String next, boolean more, @JsonProperty("last_shared") Long lastShared) {}
 
   /** Either end may be null. */
   public record Period(Long since, Long before) {}

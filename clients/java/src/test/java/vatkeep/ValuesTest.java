@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class ValuesTest {
@@ -21,6 +22,23 @@ class ValuesTest {
 
   private static String write(Object value) {
     return new String(Values.encode(value), StandardCharsets.UTF_8);
+  }
+
+  @Test
+  void anOrderKeepsEachOfItsTermsWhicheverComesFirst() {
+    Core.Details details = Values.decode(Values.JSON.createObjectNode(), Core.Details.class);
+    List<UnaryOperator<Bank.Order>> steps = List.of(
+        it -> it.withReference("rent"), it -> it.withName("Bo"), it -> it.queuedUntil(7, 1),
+        it -> it.withDeadline(5), it -> it.withDetails(details));
+    Bank.Order order = new Bank.Order("p", 1, "bo@south", 100);
+    steps.forEach(one -> steps.forEach(other ->
+        assertEquals(one.apply(other.apply(order)), other.apply(one.apply(order)))));
+  }
+
+  @Test
+  void noticesTellOfRestores() throws IOException {
+    String page = "{\"rows\":[],\"next\":\"1-2\",\"more\":false,\"last_shared\":2}";
+    assertEquals(2L, ((Bank.Notices) read(page, Bank.Notices.class)).lastShared());
   }
 
   @Test
