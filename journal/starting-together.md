@@ -107,3 +107,20 @@ Outside the cryptography, no function has 3%. These were weighed on paper, and n
 | Elect before the third copy is up | Two copies that have both restarted [cannot know](../crates/copies/src/rejoin.rs) that their disks have all that they confirmed. |
 
 So each way to pass either fences less, or needs members to pass on signed hellos.
+
+### Twenty machines
+
+`cluster-peak.toml --copies 3` ran twice. It set up in 40 and 43 s, so no ledger needed the rig's repeats. Three machines' histories of the first run were not fetched, so its books were never read.
+
+In the second, of b56d7c0a, one machine lost power at the peak, and 20 s later all did. **Every invariant held.** It is void, since the generator was 9 ms late. The hosts took up to 3.3 of a machine's 8 cores.
+
+| After the power's return, s | Half | 90% | All |
+|---|---|---|---|
+| A copy has rejoined | 1.3 | 3.3 | 3.9 |
+| A kernel has mustered | 11.2 | 12.9 | 15.8 |
+| A member has committed a new settlement | 12.9 | 14.8 | 19.0, and all but one by 16.4 |
+
+So it misses the 15 s by less than [before](time-at-full-size.md#power-cuts), and refused 3.2% against 10. Nothing here made a muster quicker, so the machines or other fixes account for that. Waiting for a third copy cost under 4 s.
+
+Of 9,466 operations that clients gave up, 9,242 were at the busiest kernel. It committed under 700 a second for 15 s after its muster, and 15,000 in the two seconds after the load ended.
+Meanwhile its machine's clients were told 234,000 times that an operation was pending. Whether those questions or the new calls held it back was not traced.
