@@ -123,4 +123,4 @@ In the second, of b56d7c0a, one machine lost power at the peak, and 20 s later a
 So it misses the 15 s by less than [before](time-at-full-size.md#power-cuts), and refused 3.2% against 10. Nothing here made a muster quicker, so the machines or other fixes account for that. Waiting for a third copy cost under 4 s.
 
 Of 9,466 operations that clients gave up, 9,242 were at the busiest kernel. It committed under 700 a second for 15 s after its muster, and 15,000 in the two seconds after the load ended.
-Meanwhile its machine's clients were told 234,000 times that an operation was pending. Whether those questions or the new calls held it back was not traced.
+Its leader used about a whole core meanwhile, and was abreast of its peers' calls after 7 s, so only its own clients waited. That machine's clients were told 234,000 times that an operation was pending. What those questions cost was not traced.
