@@ -79,9 +79,9 @@ So it is better, and not cured. The lobby holds only an eighth of the files that
 ## Unfinished requests
 
 4,000 stalled bodies took 834 MiB, since each had its first 64 KiB free, and three times that in buffers. Past an eighth of the budget, the one that has been still for longest is now closed.
-Making them wait for room, as uploads do, would let stalled clients delay every request over 8 KiB. The 834 MiB were not measured again. Unfinished heads, of up to 32 KiB each, are not counted.
+Making them wait for room, as uploads do, would let stalled clients delay every request over 8 KiB. [Later figures](bugs/connections-passed-the-budget.md) include unfinished heads.
 
 ## The quick vat that sheds a call
 
 Traced in seed 2,000,001,459 with three copies. Once its faults ended, the kernel committed about 350 cranks in 35 s, in bursts between stalls for checkpoints of 2,000 bytes. Half of its runs were of clients' calls, stored in vats' queues during the faults.
-A call from 60 s before was then shed, truthfully, as not run. The likely reason that so many were taken: it had had about 50 terms, and each new leader measures its door afresh. Nothing was changed.
+A call from 60 s before was then shed, truthfully, as not run. The likely reason that so many were taken: it had had about 50 terms, and each new leader measures its door afresh. [That was so](bugs/restart-forgot-the-stalls.md).
