@@ -200,3 +200,38 @@ fn a_bank_that_is_restored_to_before_its_upgrade_gets_its_details_back_with_that
         assert_eq!(cores.look_up(bank, "p"), [(State::Committed, Some(details("Bo")))], "{bank}");
     }
 }
+
+/// Settlements of both escrows share IDs and made-up references, and their legs go by either of South's two names.
+#[test]
+fn a_cores_commits_add_up_to_its_balance_in_whatever_order_a_restore_brings_their_lines() {
+    for seed in 0..12 {
+        let (world, mut random) = (World::new(), fastrand::Rng::with_seed(seed));
+        let mut cores = Cores::new(&world);
+        let Scheme { banks, ledgers, kernels, centre, directory, .. } = cores.scheme;
+        let other = Centre::new(&world, directory, ledgers, banks);
+        let terms = Terms { debit: Accounts::all(), credit: None, limit: u64::MAX };
+        let mandate = ledgers[1].mandate("second", terms).wait().unwrap();
+        let names = [centre.tellers[1], centre.escrow.connect("south-eur", mandate).wait().unwrap()];
+        let backups = cores.scheme.back_up(SOUTH);
+        let reference = Some(format!("{:032x}~{}~details", 0, cores.scheme.in_an_hour().0));
+        for (through, payer) in [(centre, 0), (other, 2)] {
+            let legs =
+                vec![Leg::new(through.tellers[payer], 1, -5), Leg::new(through.tellers[1], ACCOUNT, 5)];
+            let made_up = Settlement { reference: reference.clone(), ..Settlement::new("p", legs) };
+            through.escrow.settle(made_up).wait().unwrap();
+        }
+        let mut total = 10;
+        for id in 0..seed % 3 * 4 {
+            let amounts = Vec::from_iter((0..random.u8(2..5)).map(|_| random.i64(1..4)));
+            let credits = amounts.iter().map(|it| Leg::new(names[random.usize(..2)], ACCOUNT, *it));
+            let debit = Leg::new(centre.tellers[0], 1, -amounts.iter().sum::<i64>());
+            total -= debit.amount;
+            _ = centre.escrow.settle(Settlement::new(id.to_string(), credits.chain([debit]).collect()));
+        }
+        assert_eq!(cores.check(), total, "seed {seed}");
+        world.cut(kernels[1], [centre, other][seed as usize % 2].kernel);
+        cores.scheme.restore(&backups);
+        world.heal();
+        assert_eq!(cores.check(), total, "seed {seed}");
+    }
+}

@@ -6,7 +6,7 @@ use super::{
     Clearing, Direction, Ends, Entry, LONGEST, Name, State, Terms, details::parse_reference, feed::Booking,
     paying,
 };
-use crate::{bank::Bank, digest};
+use crate::{SLICE_ROWS, bank::Bank, digest};
 
 /// As much of a settlement's line as is needed here.
 #[derive(Clone, Copy)]
@@ -42,17 +42,42 @@ impl Booked<'_> {
         self.legs == Some(2) && self.other.is_some() && self.reference.and_then(parse_reference).is_some()
     }
 
-    /// What tells it from other lines of the account under its ID. `last` is kept from one of its direction to the next.
-    fn digest(&self, last: &mut (u64, u32)) -> u64 {
+    /// What it shares with the lines of its settlement's other legs, and with no others.
+    fn digest(&self) -> u64 {
         let Self { id, escrow, other, .. } = self;
         let (ledger, account) = other.unwrap_or_default();
-        let shared = digest(&format!(
-            "{id}\n{}\n{ledger}\n{account}\n{}",
-            escrow.unwrap_or_default(),
-            self.amount < 0
-        ));
-        *last = (shared, if last.0 == shared { last.1 + 1 } else { 0 });
-        shared.wrapping_add(last.1.into())
+        digest(&format!("{id}\n{}\n{ledger}\n{account}\n{}", escrow.unwrap_or_default(), self.amount < 0))
+    }
+}
+
+/// How many lines have had each digest, if several may. A settlement's legs part if their ledger has two names at its escrow.
+#[section]
+#[derive(Default)]
+pub(super) struct Counts {
+    #[map(name = "line_counts")]
+    counts: Map<u64, u32>,
+    /// By the time of the first.
+    #[map(name = "counted_lines")]
+    times: Map<(Time, u64), ()>,
+}
+
+impl Counts {
+    /// Returns how many came before this one, which is at least `known`.
+    fn add(&mut self, digest: u64, known: u32) -> u32 {
+        let earlier = self.counts.get(&digest);
+        earlier.is_none().then(|| self.times.insert(&(now(), digest), &()));
+        let earlier = earlier.unwrap_or(0).max(known);
+        self.counts.insert(&digest, &(earlier + 1));
+        earlier
+    }
+
+    /// Each is kept a day longer than its rows, for a leg that is late. Returns whether there was nothing to delete.
+    pub fn prune(&mut self, before: Time) -> bool {
+        let old = self.times.iter().take_while(|((time, _), ())| *time + 24 * LONGEST < before);
+        let old = Vec::from_iter(old.take(page_of(SLICE_ROWS)).map(|it| it.0));
+        self.counts.set_many(old.iter().map(|it| (it.1, None::<u32>)));
+        self.times.set_many(old.iter().map(|it| (it, None::<()>)));
+        old.is_empty()
     }
 }
 
@@ -109,8 +134,17 @@ impl Clearing {
                 // Only a bank that breaks the rules can pay under a key that has ended, and its money is shown all the same.
                 _ if Some(line.account) == self.account => {
                     let last = if line.amount < 0 { &mut self.plain.1 } else { &mut self.plain.0 };
-                    plain = Some((line.digest(last), line.reference.map(str::to_owned)));
+                    let shared = line.digest();
+                    *last = (shared, if last.0 == shared { last.1 + 1 } else { 0 });
                     booking.earlier_legs = last.1;
+                    let alike = digest(line.id) ^ name.2;
+                    // A restore may bring such lines in another order, and another one then takes the offer's key.
+                    let (shared, count) = match () {
+                        () if line.has_details() && line.amount > 0 => (alike, self.counts.add(alike, 0)),
+                        () if line.legs > Some(2) => (shared, self.counts.add(shared, last.1)),
+                        () => *last,
+                    };
+                    plain = Some((shared.wrapping_add(count.into()), line.reference.map(str::to_owned)));
                 }
                 _ => {}
             }

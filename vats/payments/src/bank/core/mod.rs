@@ -101,6 +101,9 @@ pub struct Clearing {
     #[section]
     #[serde(skip)]
     entries: entries::Entries,
+    #[section]
+    #[serde(skip)]
+    counts: lines::Counts,
     /// By their latest deadline.
     parcels: Map<(Time, u64), Bytes>,
     /// Each is under the number of its last row.
@@ -329,6 +332,7 @@ impl Clearing {
             bank,
             account: None,
             entries: Default::default(),
+            counts: Default::default(),
             parcels: Map::new(),
             chunks: Map::new(),
             histories: Map::new(),

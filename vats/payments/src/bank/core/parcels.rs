@@ -205,7 +205,8 @@ fn subject((id, high, low): &Name) -> String {
 impl Bank {
     /// Returns whether there was nothing to delete.
     pub(in crate::bank) fn prune_details(&self, before: Time) -> bool {
-        self.clearing().update(|it| it.prune_rows(before) && it.prune_parcels(before))
+        self.clearing()
+            .update(|it| it.prune_rows(before) && it.counts.prune(before) && it.prune_parcels(before))
     }
 }
 
