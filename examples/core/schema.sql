@@ -112,10 +112,11 @@ CREATE FUNCTION take(page jsonb) RETURNS TABLE (key text, code text) LANGUAGE sq
     WHERE state = 'open' AND key IN (SELECT value ->> 'key' FROM jsonb_array_elements(page));
 $$;
 
--- For an order that the bank has turned down for good, and does not have.
-CREATE PROCEDURE give_back(order_id text, why text) LANGUAGE sql AS $$
-    WITH ended AS (
-        UPDATE outgoing SET state = 'released', code = why WHERE id = order_id AND state = 'open' RETURNING payer, amount
+-- For an order that the bank has turned down, and does not have. It is given back only after its last try.
+CREATE PROCEDURE take_refusal(order_id text, why text, is_last boolean) LANGUAGE sql AS $$
+    WITH refused AS (
+        UPDATE outgoing SET code = why, state = CASE WHEN is_last THEN 'released' ELSE state END
+        WHERE id = order_id AND state = 'open' RETURNING payer, amount
     )
-    UPDATE accounts SET balance = balance + amount FROM ended WHERE iban = payer;
+    UPDATE accounts SET balance = balance + amount FROM refused WHERE iban = payer AND is_last;
 $$;
