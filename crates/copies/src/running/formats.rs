@@ -13,7 +13,9 @@ use crate::core::Context;
 impl Running {
     /// The format that a leader should put in force.
     pub(super) fn due_format(&self, context: &Context) -> u32 {
-        let others = self.history.current.all().filter(|&copy| copy != context.config.this);
+        // A new kernel begins in the newest, whatever its newcomers read.
+        let newcomers = context.config.wanted.iter().copied().filter(|_| !self.has_founded);
+        let others = self.history.current.all().chain(newcomers).filter(|&copy| copy != context.config.this);
         let formats = others.map(|copy| {
             let link =
                 self.links.get(&copy).filter(|link| link.heard_within(LEASE_TICKS as u64, context.tick));

@@ -171,12 +171,28 @@ fn the_copied_files_of_a_machine_that_is_refused_do_not_make_a_refill_a_backup()
         }
         world.start(2);
         world.run_ms(10_000);
-        if copies == 3 {
-            // Neither of the two voters has stayed up.
-            world.core(1).join_without_the_others();
-        }
         world.confirm_more();
         lead_at(&mut world, 2);
         assert!(!world.told_copied.contains(&true), "{:?}", world.told_copied);
+    });
+}
+
+#[test]
+fn an_earlier_backup_that_is_restored_at_the_one_upgraded_copy_shuts_out_no_other() {
+    each_seed(9, |seed| {
+        let (mut old, mut backup) = (of_the_earlier_program(3, seed), Vec::new());
+        let options = Options { may_raise_format: || false, ..Options::tiny() };
+        Store::backup_stopped(Arc::new(old.machine(1).disk.image()), options, &mut backup).unwrap();
+        let (mut world, upgraded) = (World::empty(seed, &[1, 2, 3]), 1 + seed % 3);
+        Store::restore(Arc::new(world.machine(upgraded).disk.clone()), options, &backup[..]).unwrap();
+        (1..=3).filter(|&copy| copy != upgraded).for_each(|copy| world.machine(copy).format = EARLIER);
+        world.heal();
+        lead_at(&mut world, upgraded % 3 + 1);
+        for copy in 1..=3 {
+            upgrade(&mut world, copy);
+            world.heal();
+        }
+        world.run_ms(500);
+        assert_eq!(stored(&mut world, 1).format(), FORMAT_VERSION);
     });
 }
