@@ -50,8 +50,7 @@ Let the leader die, and let the follower that confirmed its last record be resum
 1. It has been sent every confirmed record. Memory will do, since a copy that restarts waits for both others.
 2. It has a stamp that the resumed copy gave after its snapshot.
 
-[The earlier trial](light-members.md) most likely lost its record by dropping the followers' reports to each other, which gave the second. Each message now passes on the stamps of the link that its receiver is not on. So the third need only have heard from *either* copy since the snapshot, which narrows N3.
-A stamp moves only with an answer, so that takes up to a second: an independent test on real snapshots lost calls when the third was cut off 0.3 to 0.5 s after one, and none from 0.8 s on. No rule closes that window, since the third cannot know of a time in which the resumed copy said nothing.
+[The earlier trial](light-members.md) most likely lost its record by dropping the followers' reports to each other, which gave the second. Each message now passes on the stamps of the link that its receiver is not on. So the third need only have heard from *either* copy since the snapshot, which narrows N3. That [takes a moment](bugs/reserve-hid-its-progress.md).
 
 [Bunches](alternatives/calm-copies/bunches.patch) would save up to a fifth of the packets. But neither condition holds between two of them, and `however_recent_its_snapshot_…` then loses a record with no link cut. Only a leader with three rounds to a beat saves them up, as it did before.
 That test also found [an older loss](bugs/resumed-leader-lent-its-own-branch.md).

@@ -124,7 +124,9 @@ impl Running {
 
     /// After every step, so that a report which is due shares a packet with what that step has sent.
     pub(super) fn report_alongside(&mut self, context: &mut Context) {
-        if context.outputs.is_empty() || !self.are_all_calm() {
+        // A reserve's stamps move only when it speaks, and the other follower must soon hear that they have.
+        let is_busy_reserve = self.has_busy_leader() && self.unsynced.iter().any(|batch| batch.may_wait);
+        if (context.outputs.is_empty() && !is_busy_reserve) || !self.are_all_calm() {
             return;
         }
         let ticks = if self.has_busy_leader() || self.is_pulsing() {
@@ -135,7 +137,11 @@ impl Running {
             LIGHT_REPORT_TICKS
         };
         let is_addressed = |copy| {
-            context.outputs.iter().any(|output| matches!(output, Output::Send { to, .. } if *to == copy))
+            (is_busy_reserve && copy == self.node.raft.leader_id)
+                || context
+                    .outputs
+                    .iter()
+                    .any(|output| matches!(output, Output::Send { to, .. } if *to == copy))
         };
         let due = self.followers().filter(|(_, link)| context.tick >= link.reported_at_tick + ticks);
         for copy in Vec::from_iter(due.map(|(&copy, _)| copy).filter(|&copy| is_addressed(copy))) {

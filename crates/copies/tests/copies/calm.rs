@@ -129,19 +129,20 @@ fn a_resumed_copy_is_found_out_by_one_that_has_since_heard_only_from_the_third()
 }
 
 #[test]
-fn at_any_pace_a_resumed_copy_loses_nothing_if_the_third_was_in_touch_for_a_second_after_its_snapshot() {
-    each_seed(90, |seed| {
-        let gap_ms = [4, 24, 80, 300, 3000][seed as usize % 5];
+fn at_any_pace_a_resumed_copy_loses_nothing_if_the_third_was_in_touch_for_a_moment_after_its_snapshot() {
+    each_seed(150, |seed| {
+        let (gap_ms, touch_ms) =
+            [(4, 200), (24, 200), (80, 1000), (300, 1000), (3000, 1000)][seed as usize % 5];
         let make = || {
             let (mut world, copies) = calm_world(seed, gap_ms.min(300));
-            write_lone_records(&mut world, 1, gap_ms + 6 * seed);
+            write_lone_records(&mut world, 1, gap_ms + if touch_ms < 1000 { 0 } else { 6 * seed });
             (world, copies)
         };
         let (mut world, mut copies) = make();
         world.rng.shuffle(&mut copies);
         let [resumed, dead, third] = copies;
-        write_lone_records(&mut world, 1000 / gap_ms, gap_ms);
-        world.run_ms(1000 % gap_ms);
+        write_lone_records(&mut world, touch_ms / gap_ms, gap_ms);
+        world.run_ms(touch_ms % gap_ms);
         world.isolate(third);
         world.reading = true;
         world.confirm_more();
@@ -185,7 +186,10 @@ fn records_that_come_often_enough_take_the_place_of_pulses() {
     let before = (world.packets_sent, world.wakings);
     write_lone_records(&mut world, 1000, 12);
     let (packets, wakings) = (world.packets_sent - before.0, world.wakings - before.1);
-    assert!(packets <= 3 * 1000 + 12 * 9 && wakings <= 12 * 35, "{packets} packets, {wakings} wakings");
+    assert!(
+        packets <= 3 * 1000 + 12 * (9 + 20) && wakings <= 12 * 35,
+        "{packets} packets, {wakings} wakings"
+    );
 }
 
 #[test]
