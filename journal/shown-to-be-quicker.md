@@ -34,6 +34,7 @@ A leader goes only if it is far worse than a rival, on the same entries, now, an
 ## Wrong guesses
 
 - That the last two samples would do to start a trial. One quick sync of a slow disk then ended it, and one seed in 80 took over 4.5 s. It is now two of three, and lasts 0.5 s longer.
+- That a rival's usual figure would do to set beside the leader's latest. When all three became slow, one sample's head start moved the lead in one seed of 80. A rival now gives the worse of the two.
 - That a copy knows its stall by how late it wakes. One that sleeps through ticks saw 300 ms of a pause of 600, and the lead moved 18 times in 30 pauses. It now counts from its last step.
 
 ## What it costs

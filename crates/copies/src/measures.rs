@@ -106,6 +106,11 @@ impl Times {
         times.into_iter().nth_back(1)
     }
 
+    /// The usual figure trails a change, by more at a copy that has had fewer samples since.
+    pub fn bad_us(&self) -> Option<u64> {
+        Some(self.usual_us()?.max(self.latest_us()?))
+    }
+
     /// The mean without the worst few, so that a few stalls do not count and constant ones do. `None` at first.
     pub fn usual_us(&self) -> Option<u64> {
         let mut times = Vec::from_iter(self.0.iter().copied());

@@ -17,7 +17,7 @@ use crate::{
 type Reading = (fn(&Times) -> Option<u64>, fn(&Delays, u64) -> u64, fn(&Losses, u64) -> u64);
 const LATEST: Reading = (Times::latest_us, Delays::usual_us, Losses::usual_ppm);
 const USUAL: Reading = (Times::usual_us, Delays::usual_us, Losses::usual_ppm);
-const BAD: Reading = (Times::usual_us, Delays::bad_us, Losses::bad_ppm);
+const BAD: Reading = (Times::bad_us, Delays::bad_us, Losses::bad_ppm);
 
 /// A preferred copy that is passed over has a trial of so many ticks in each so many, since it may have become quicker.
 const RETRIAL_TICKS: (u64, u64) = (40, 400);
