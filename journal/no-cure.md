@@ -13,7 +13,7 @@ an independent reading to refute. Those that stood are in [the known issues](../
 | One copy loses both syncs | Power is lost just before the write. | The disk drops both syncs, and then loses power. More syncs only change "both" to "all". |
 | One of three is resumed from a snapshot | A dies at t, while B is frozen and C cut off for a while. | C is cut off at t. A and B confirm a write, A dies, and B goes back to t. Among two or four, any two quorums share a copy that has not forgotten. A hypervisor's generation ID would tell B, where there is one. |
 | An image from before `force-join` | F stops cleanly, the leader dies, and F starts again beside K. | K is cut off, F is forced past it and confirms a write, the leader dies, and F's disk goes back to its stop. |
-| Two disks go back to when the third was voted out | Both voters lose power beside a dead third. | The third was taken back and confirmed a write, and then answers late. They [no longer serve](bugs/copies-took-a-disks-word.md) in the first run. |
+| Two disks go back to when the third was voted out | Both voters lose power beside a dead third. | The third was taken back and confirmed a write, and then answers late. They [no longer serve](bugs/copies-took-a-disks-word.md) in the first run, so it now takes a snapshot of memory too. |
 | A replaced machine confirms | One faulty member claims to know a later incarnation. | One honest member says so, of a replacement that shares no key with it. |
 | A withdrawal crosses an appointment | The old governors' stolen keys sign after they were replaced. | They signed just before. No clock is trusted, and one order of decisions would need consensus, which a cut stops. |
 | A kernel misses a decision | There was none, and the other members are away. | There was one, and it reaches only the member that was shut out. |

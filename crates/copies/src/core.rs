@@ -98,6 +98,8 @@ pub(crate) struct Context {
     /// A write has found the disk full, so this copy takes nothing from a leader until its log has this much room.
     pub awaited_bytes: Option<u64>,
     pub refusal: Refusal,
+    /// The one that this process leaves.
+    pub stop_token: Option<u64>,
 }
 
 impl Context {
@@ -245,6 +247,7 @@ impl Core {
             held: None,
             awaited_bytes: None,
             refusal: Refusal::default(),
+            stop_token: None,
         };
         let mut core = Self {
             disk,
@@ -639,6 +642,12 @@ impl Core {
         if let Some(running) = self.running.take() {
             self.leaving = running.leave(&mut self.context);
         }
+    }
+
+    /// One of two voters that stops cleanly leaves this in its store. An image of that disk has it too, so it proves
+    /// something only if it is kept in the machine's memory, for the next process alone.
+    pub fn stop_token(&self) -> Option<u64> {
+        self.context.stop_token
     }
 
     pub fn has_left(&self) -> bool {

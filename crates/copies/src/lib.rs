@@ -55,6 +55,8 @@ pub struct Config {
     pub incarnation_to_end: Option<u64>,
     /// This process has served from the store until now, as the kernel's only copy.
     pub trusted: bool,
+    /// See [`Core::stop_token`]. The owner must have made sure that no later process can be given it too.
+    pub stop_token: Option<u64>,
     /// The leader sends a heartbeat every two ticks, and a follower stands after 11 without one. Under traffic they count
     /// in beats, which are a quarter as long.
     pub tick_us: u64,
@@ -77,6 +79,7 @@ impl Config {
             is_first_run: false,
             incarnation_to_end: None,
             trusted: false,
+            stop_token: None,
             tick_us: 50_000,
             absent_ticks: 1200,
             message_bytes: 256 << 10,

@@ -252,7 +252,7 @@ pub(crate) struct Report {
     /// And so does this.
     #[serde(skip)]
     pub arrival: Option<Arrival>,
-    /// See [`crate::rejoin::Rejoin::vouches_to`]. It follows the sender's format.
+    /// See [`crate::rejoin::Rejoin::vouches_to`] and [`crate::Core::stop_token`]. It follows the sender's format.
     #[serde(skip)]
     pub vouches: bool,
     /// Its store's, so it ignores any program that reads less. It follows that. Earlier releases leave it at zero.

@@ -15,13 +15,13 @@
 //!
 //! Step 1 rests on the other disks. So an empty voter does not go on beside a second one, unless that has a pledge.
 //!
-//! Beyond that, a copy stands in for one that is not heard only by what its process remembers, and never by what a disk says.
+//! Beyond that, a copy stands in for one that is not heard only by what is in memory, and never by what a disk says.
 //!
 //! With four voters, two others have all that this copy helped to do. So any two that have joined will do in step 1.
 //!
 //! With two voters, the other has all of it, and any change of the voters too. So it alone will do, if the more recent of
-//! the two logs leaves those two, and it [vouches](Rejoin::vouches_to). Two that have both restarted may both have gone
-//! back to before the third voted again, so they wait for it.
+//! the two logs leaves those two, and it [vouches](Rejoin::vouches_to), or either has the [token](crate::Core::stop_token)
+//! of its last stop. Otherwise both may have gone back to before the third voted again, so they wait for it.
 
 use std::{
     cmp::Ordering,
@@ -73,6 +73,8 @@ pub(crate) struct Own<'a> {
     pub pledge: Option<Pledge>,
     pub has_four_voters: bool,
     pub pairing: Pairing,
+    /// See [`crate::Core::stop_token`].
+    pub is_as_left: bool,
     /// Those of the members that may vote.
     pub voters: BTreeSet<u64>,
 }
@@ -206,7 +208,10 @@ impl Rejoin {
     fn has_heard_enough_of_pair(&self, own: &Own) -> bool {
         self.partner(own).is_some_and(|(_, report)| {
             let is_kept = |pledge: Pledge| recency(own.last) >= recency(pledge.last);
-            report.is_intact() || report.vouches || report.vitals.own_pledge.is_some_and(is_kept)
+            own.is_as_left
+                || report.is_intact()
+                || report.vouches
+                || report.vitals.own_pledge.is_some_and(is_kept)
         })
     }
 

@@ -79,6 +79,8 @@ struct Ballot {
     stop: Stop,
     /// The last entry that [settled](Pairing::Settled) a pair. The log does not show that its last change is committed.
     paired_at: Position,
+    /// See [`crate::Core::stop_token`].
+    stop_token: Option<u64>,
 }
 
 /// Whether the last process to use this store stopped cleanly. One that was forced to join may never have met the keeper
@@ -196,8 +198,8 @@ impl Running {
     pub fn new(store: Store, damaged: bool, context: &mut Context) -> Result<Self> {
         let saved = match &store.ballot()[..] {
             [] => Ballot::default(),
-            // 0.7.0, 0.6.0, 0.5.0 and 0.4.0 each wrote one field fewer.
-            bytes => postcard::from_bytes(&[bytes, &[0; 6]].concat())
+            // Earlier releases wrote fewer fields.
+            bytes => postcard::from_bytes(&[bytes, &[0; 7]].concat())
                 .map_err(|_| Error::Damaged("its ballot is malformed".into()))?,
         };
         context.config.trusted &=
@@ -286,7 +288,12 @@ impl Running {
 
     pub fn leave(mut self, context: &mut Context) -> Option<Leaving> {
         let pledge = self.pledge().filter(|_| !self.disk_has_hung())?;
-        self.store().save_ballot(encode(&Ballot { stop: Stop::Pledged(pledge), ..self.saved })).ok()?;
+        let is_voting_pair = self.history.pairing() != Pairing::None && context.config.wanted.len() > PAIR;
+        let stop_token = is_voting_pair.then(|| context.rng.u64(..));
+        self.store()
+            .save_ballot(encode(&Ballot { stop: Stop::Pledged(pledge), stop_token, ..self.saved }))
+            .ok()?;
+        context.stop_token = stop_token;
         let is_intact = |link: &Link| link.report.as_ref().is_some_and(Report::is_intact);
         self.links.retain(|_, link| link.is_reachable(context.tick) && is_intact(link));
         Some(Leaving::new(pledge, self.lineage, self.links, context))
@@ -295,6 +302,12 @@ impl Running {
     fn bears_out(&self, pledge: &Pledge) -> bool {
         let is_own = !self.store().is_empty() && !self.store().is_copied();
         is_own && [Stop::Unnoted, Stop::Pledged(*pledge)].contains(&self.saved.stop)
+    }
+
+    /// This store is just as the last process left it, and that had joined.
+    fn is_as_left(&self, context: &Context) -> bool {
+        context.config.stop_token.is_some_and(|token| self.saved.stop_token == Some(token))
+            && matches!(self.saved.stop, Stop::Pledged(pledge) if self.bears_out(&pledge))
     }
 
     pub fn may_erase(&self) -> bool {
@@ -407,7 +420,7 @@ impl Running {
         if self.rejoin.phase == Phase::Listening {
             return Ok(());
         }
-        context.pledge = None;
+        (context.pledge, context.config.stop_token) = (None, None);
         // Saving the new term may hang, so the owner hears first that its kernel must stop. The next step goes on.
         if self.tickets.as_ref().is_some_and(|tickets| tickets.term != self.node.raft.term) {
             self.follow_role(context);
@@ -455,6 +468,7 @@ impl Running {
             vote: raft.vote,
             followed,
             stop: Stop::None,
+            stop_token: None,
             paired_at: self.paired_at,
             ..self.saved
         }

@@ -217,15 +217,18 @@ impl Copies {
         self.shared.soon(Core::step_aside);
     }
 
-    /// See [`Core::leave`]. It waits for the other copies, 10 s at most.
-    pub fn leave(&self) {
-        let has_left = |core: &mut Core| {
+    /// See [`Core::leave`]. It waits for the other copies, 10 s at most. Returns the [`Core::stop_token`].
+    pub fn leave(&self) -> Option<u64> {
+        let mut token = None;
+        let mut has_left = |core: &mut Core| {
             core.leave();
+            token = core.stop_token();
             core.has_left()
         };
-        while self.shared.within(HAND_OVER_PATIENCE, has_left) == Some(false) {
+        while self.shared.within(HAND_OVER_PATIENCE, &mut has_left) == Some(false) {
             thread::sleep(Duration::from_millis(1));
         }
+        token
     }
 
     /// See [`Core::join_without_the_others`].

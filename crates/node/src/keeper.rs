@@ -16,12 +16,13 @@ use crate::{
     connect::listen,
     mailbox::Input,
     shared::{Shared, lock},
+    stop_note::StopNote,
 };
 
 /// Dropping one that is alone waits for the disk work in progress. One with copies is dropped only as the process ends.
 pub(crate) enum Keeper {
     Alone { _solo: Solo },
-    WithCopies { carrier: Carrier, copies: Arc<Copies> },
+    WithCopies { carrier: Carrier, copies: Arc<Copies>, stop_note: Option<StopNote> },
 }
 
 struct Post {
@@ -128,6 +129,7 @@ impl Keeper {
         // `init` leaves a request in every new directory, even one that is to be filled by the others.
         let may_found = (asked.is_some() || numbers.iter().min() == Some(&config.this))
             && shared.dir.may_start_empty()?;
+        let stop_note = StopNote::of(shared.config.id, config.this);
         let settings = vatkeep_copies::Config {
             is_preferred: config.prefer.contains(&config.this),
             has_archive: shared.config.archive.is_some(),
@@ -136,6 +138,7 @@ impl Keeper {
             // A request that names no incarnation would also end the one that it had begun.
             incarnation_to_end: asked.map(|ended| ended.0).filter(|&ended| ended < u64::MAX),
             trusted: was_alone,
+            stop_token: stop_note.as_ref().and_then(StopNote::take),
             ..vatkeep_copies::Config::new(config.this, numbers)
         };
         let _side = shared.side.enter();
@@ -156,6 +159,7 @@ impl Keeper {
         Ok(Self::WithCopies {
             carrier: Carrier::start(shared.clone(), &config, copies.inlet(), readers, listener),
             copies,
+            stop_note,
         })
     }
 
@@ -172,7 +176,7 @@ impl Keeper {
     }
 
     pub fn set_members(&self, config: &crate::Copies) {
-        if let Self::WithCopies { carrier, copies } = self {
+        if let Self::WithCopies { carrier, copies, .. } = self {
             carrier.set_members(&config.members);
             copies.set_wanted(config.numbers());
             copies.set_preferred(config.prefer.contains(&config.this));
@@ -183,8 +187,10 @@ impl Keeper {
 impl Drop for Keeper {
     /// While the carrier is still there.
     fn drop(&mut self) {
-        if let Self::WithCopies { copies, .. } = self {
-            copies.leave();
+        if let Self::WithCopies { copies, stop_note, .. } = self {
+            if let Some((token, note)) = copies.leave().zip(stop_note.as_ref()) {
+                note.leave(token);
+            }
             // A disk that hangs must not keep the process.
             std::mem::forget(copies.clone());
         }

@@ -47,6 +47,7 @@ mod shared;
 mod sockets;
 mod stalls;
 mod statement;
+mod stop_note;
 mod tls;
 mod traces;
 mod turns;

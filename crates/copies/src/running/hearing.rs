@@ -290,6 +290,7 @@ impl Running {
             pledge: context.pledge,
             has_four_voters: self.history.has_four_voters(),
             pairing: self.history.pairing(),
+            is_as_left: self.is_as_left(context),
             voters: self.history.possible_voters(),
         }
     }

@@ -104,7 +104,7 @@ impl Running {
                 misses_a_voter: self.misses_a_voter(context),
             }),
             arrival: self.receiving.arrival().filter(|it| it.lineage == self.lineage).cloned(),
-            vouches: self.rejoin.vouches_to(copy, store.last()),
+            vouches: self.is_as_left(context) || self.rejoin.vouches_to(copy, store.last()),
             stored_format: store.format(),
             is_calm: self.calm.told,
             expects_pulses: self.has_busy_leader(),

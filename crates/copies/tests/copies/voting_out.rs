@@ -74,7 +74,7 @@ fn two_voters_that_crash_together_wait_for_the_third_or_for_one_override() {
 }
 
 #[test]
-fn a_voter_that_has_restarted_repairs_the_other_on_one_override_with_no_checkpoint_and_no_third() {
+fn a_voter_that_has_stopped_cleanly_repairs_the_other_with_no_checkpoint_and_no_third() {
     each_seed(40, |seed| {
         let mut world = World::empty(seed, &[1, 2, 3]);
         (world.absent_ticks, world.kept_log_bytes) = (40, 1 << 20);
@@ -99,11 +99,6 @@ fn a_voter_that_has_restarted_repairs_the_other_on_one_override_with_no_checkpoi
         }
         world.stop(kept);
         [kept, lost].into_iter().for_each(|copy| world.start(copy));
-        world.run_ms(200);
-        // Its disk could be an image from that stop.
-        if !world.status(kept).waiting_for.is_empty() {
-            world.core(kept).join_without_the_others();
-        }
         world.confirm_more();
         world.heal();
     });
@@ -502,4 +497,39 @@ fn no_disks_from_a_stop_of_two_voters_lose_a_record_however_late_or_briefly_the_
         }
         world.heal();
     });
+}
+
+/// One voter stops cleanly, and all three serve again. Returns it with its disk from that stop, and the others.
+fn stopped_as_one_of_two(serves_again: bool) -> (World, SimDisk, [u64; 3]) {
+    let (mut world, copies @ [leader, ..]) = with_one_voted_out(1);
+    world.stop(leader);
+    let image = world.machine(leader).disk.image();
+    if serves_again {
+        heal(&mut world);
+    }
+    (world, image, copies)
+}
+
+#[test]
+fn an_image_from_a_clean_stop_that_is_put_under_the_next_process_vouches_for_nothing() {
+    let (mut world, image, [leader, partner, third]) = stopped_as_one_of_two(true);
+    world.machine(leader).disk.replace_with(&image);
+    world.run_until("its store failed", |world| world.status(leader).role == Role::Down);
+    world.power_off(third);
+    world.swap_disk(partner, SimDisk::new(1));
+    world.start(partner);
+    world.run_ms(20);
+    world.assert_nothing_is_confirmed_for_ms(8000);
+    world.heal();
+}
+
+#[test]
+#[should_panic(expected = "two copies led in one term")]
+fn known_issue_one_of_two_voters_that_goes_back_with_its_memory_and_an_empty_disk_lose_a_record() {
+    let (mut world, _, [leader, partner, third]) = stopped_as_one_of_two(true);
+    world.power_off(third);
+    world.resume(leader, stopped_as_one_of_two(false).0);
+    world.swap_disk(partner, SimDisk::new(1));
+    [leader, partner].into_iter().for_each(|copy| world.start(copy));
+    world.run_ms(8000);
 }

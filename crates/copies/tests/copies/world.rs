@@ -110,6 +110,8 @@ pub struct Machine {
     pub bytes_sent_to: u64,
     link_free_at_us: u64,
     kernel_steps: u64,
+    /// In its memory.
+    stop_token: Option<u64>,
     inbox: Vec<Bytes>,
     jobs: [Option<(u64, Job)>; 3],
     kernel: Option<Kernel>,
@@ -278,6 +280,7 @@ impl World {
             bytes_sent_to: 0,
             link_free_at_us: 0,
             kernel_steps: 0,
+            stop_token: None,
             inbox: Vec::new(),
             jobs: [None, None, None],
             kernel: None,
@@ -305,6 +308,7 @@ impl World {
         let mut config = Config { message_bytes: 1024, ..Config::new(copy, self.wanted.clone()) };
         config.absent_ticks = self.absent_ticks;
         config.format = self.machine(copy).format;
+        config.stop_token = self.machine(copy).stop_token.take();
         change(&mut config);
         let options =
             Options { kept_log_bytes: self.kept_log_bytes, upkeep_us: self.upkeep_us, ..Options::tiny() };
@@ -315,6 +319,7 @@ impl World {
     pub fn power_off(&mut self, copy: u64) {
         self.kill(copy);
         self.machine(copy).disk.power_loss();
+        self.machine(copy).stop_token = None;
     }
 
     pub fn kill(&mut self, copy: u64) {
@@ -328,6 +333,7 @@ impl World {
     pub fn stop(&mut self, copy: u64) {
         if self.machine(copy).core.is_some() {
             self.core(copy).leave();
+            self.machine(copy).stop_token = self.core(copy).stop_token();
             let machine = self.machine(copy);
             (machine.paused, machine.kernel) = (false, None);
             self.step();
