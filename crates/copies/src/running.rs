@@ -389,7 +389,7 @@ impl Running {
         self.receiving.tick(&store, term);
         context.refusal.review(context.tick, || store.free_disk_bytes());
         if self.leads() {
-            let longer_lease = self.longer_lease_beats();
+            let longer_lease = self.longer_lease_beats().max(self.first_lease_beats(context));
             let is_excused = |&(&copy, link): &(&u64, &Link)| {
                 self.may_be_writing(context, copy)
                     || longer_lease

@@ -39,6 +39,9 @@ const MOST_DOUBLINGS: u64 = 3;
 #[derive(Default)]
 pub(super) struct Watch {
     term: u64,
+    /// When this copy took that term, and how long it then was until a leader was known.
+    term_began_us: u64,
+    election_us: u64,
     /// The last leader that was known, and its term.
     leader: u64,
     led_term: u64,
@@ -149,6 +152,13 @@ impl Running {
         }
     }
 
+    /// For a new leader, if longer than usual. Each follower is silent while it saves that it follows this one, for about
+    /// as long as it was over its vote.
+    pub(super) fn first_lease_beats(&self, context: &Context) -> Option<u64> {
+        let beats = 2 * self.watch.election_us / context.beat_us();
+        (beats > RETRY_BEATS && !self.node.raft.commit_to_current_term()).then_some(MOST_BEATS + beats)
+    }
+
     /// At each beat.
     pub(super) fn watch_leader(&mut self, context: &mut Context) {
         let (leader, silent_beats) = (self.node.raft.leader_id, context.beat - self.watch.heard_at_beat);
@@ -192,6 +202,7 @@ impl Running {
     fn note_term(&mut self, context: &mut Context) {
         let (watch, raft) = (&mut self.watch, &self.node.raft);
         if std::mem::replace(&mut watch.term, raft.term) != raft.term {
+            watch.term_began_us = context.now_us;
             let rounds = if raft.state == StateRole::Candidate { raft.term - watch.led_term - 1 } else { 0 };
             let beats = (MOST_BEATS + BEATS_PER_TICK) << rounds.min(MOST_DOUBLINGS);
             watch.stand_at_beat = context.beat + beats + context.rng.u64(..=BEATS_PER_TICK);
@@ -200,6 +211,7 @@ impl Running {
         watch.outranks_since_beat.take_if(|_| raft.leader_id != INVALID_ID);
         if raft.leader_id != INVALID_ID && (watch.leader, watch.led_term) != (raft.leader_id, raft.term) {
             (watch.leader, watch.led_term, watch.heard_at_beat) = (raft.leader_id, raft.term, context.beat);
+            watch.election_us = context.now_us.saturating_sub(watch.term_began_us);
         }
     }
 

@@ -150,10 +150,12 @@ impl Running {
         let lag = |followers| self.race.behind(followers, |race, copy| race.lag_behind(copy, waited_beats));
         let proved_lag =
             |followers| self.race.behind(followers, |race, copy| race.proved_lag_behind(copy, waited_beats));
+        // A copy whose kernel has yet to start can give no entries, and has no service to lose.
+        let counted_lag = if self.tickets.is_some() { proved_lag(1) } else { lag(1) };
         let health = &mut self.health;
         (health.stalled_beats, health.outpaced_beats) = (lag(enough), lag(1));
         health.has_hung |=
-            proved_lag(1) >= hung_beats || proved_lag(enough).min(health.stuck_beats) >= least_hung_beats;
+            counted_lag >= hung_beats || proved_lag(enough).min(health.stuck_beats) >= least_hung_beats;
 
         // A kernel that waits for a read writes nothing, so there would be no sync to compare.
         if health.stuck_beats >= PROBE_BEATS && self.tickets.is_some() && !health.has_probed {

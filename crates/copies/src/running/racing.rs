@@ -89,9 +89,9 @@ impl Running {
         }
     }
 
-    /// Gives every copy an entry to sync that is no record, and no traffic.
+    /// Gives every copy an entry to sync that is no record, and no traffic. It would put off the start of a kernel.
     pub(super) fn probe(&mut self) {
-        if self.leads() && self.node.raft.lead_transferee.is_none() {
+        if self.tickets.is_some() && self.leads() && self.node.raft.lead_transferee.is_none() {
             self.node.propose_all([Vec::new()]);
             self.traffic.overlook_entry();
         }

@@ -2,7 +2,7 @@
 
 use vatkeep_copies::Output;
 
-use crate::world::World;
+use crate::{random::each_seed, world::World};
 
 #[test]
 fn an_election_ends_however_long_a_ballot_takes_to_save() {
@@ -14,6 +14,44 @@ fn an_election_ends_however_long_a_ballot_takes_to_save() {
         world.confirm_more();
         assert_eq!(world.status(world.leader()).term, term + 1);
     }
+}
+
+#[test]
+fn however_slow_the_disks_that_a_commit_needs_a_new_leader_serves_after_a_few_of_their_syncs() {
+    each_seed(60, |seed| {
+        let mut world = World::of(2 + seed % 2, seed);
+        let sync_us = world.rng.u64(100_000..1_500_000);
+        for copy in world.wanted.clone() {
+            if copy == 2 || world.rng.bool() {
+                let machine = world.machine(copy);
+                (machine.sync_us, machine.ballot_us) = (sync_us / 2, 2 * sync_us);
+            }
+        }
+        world.reading = false;
+        world.run_ms(4000);
+        let (old, term) = (world.leader(), world.status(1).term);
+        if seed % 2 == 1 {
+            world.power_off(old);
+        } else {
+            world.core(old).hand_over(None).unwrap();
+        }
+        let ms = world.run_until("another served", |world| ![0, old].contains(&world.leader()));
+        assert!(ms < 1000 + 10 * sync_us / 1000, "{ms} ms, {sync_us} us: {:?}", world.notes);
+        assert!(world.status(world.leader()).term <= term + 2, "{:?}", world.notes);
+    });
+}
+
+#[test]
+fn a_leader_whose_every_sync_takes_most_of_a_second_starts_its_kernel_after_the_first() {
+    let mut world = World::of(2, 1);
+    world.reading = false;
+    world.run_ms(1000);
+    world.machine(2).disk_hangs = true;
+    world.core(1).hand_over(Some(2)).unwrap();
+    world.run_ms(900);
+    assert_eq!(world.status(2).last_index, world.status(2).committed_index + 1);
+    world.machine(2).disk_hangs = false;
+    world.run_until("it served", |world| world.leader() == 2);
 }
 
 #[test]

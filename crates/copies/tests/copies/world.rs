@@ -95,9 +95,10 @@ pub struct Machine {
     pub sync_us: u64,
     /// The newest that the program which starts here next reads.
     pub format: u32,
-    /// Saving a new term holds the whole copy for this long, with all that it had to say in that step.
+    /// Saving a new term, or that it follows a new leader, holds the whole copy for this long, with all that it had to say in that step.
     pub ballot_us: u64,
     held_until_us: u64,
+    followed_term: u64,
     pub disk_hangs: bool,
     pub checkpoints_hang: bool,
     pub kernel_hangs: bool,
@@ -271,6 +272,7 @@ impl World {
             format: vatkeep_store::FORMAT_VERSION,
             ballot_us: 0,
             held_until_us: 0,
+            followed_term: 1,
             disk_hangs: false,
             checkpoints_hang: false,
             kernel_hangs: false,
@@ -524,11 +526,16 @@ impl World {
             let least = self.confirmed.len() + usize::from(is_write);
             kernel.waiting.push_back((ticket, kernel.history.len(), least));
         }
-        let term = (machine.ballot_us > 0).then(|| core.status().term);
+        let before = (machine.ballot_us > 0).then(|| core.status());
         inbox.iter().for_each(|bytes| core.receive(bytes));
         self.wakings += u64::from(core.wake_at() <= self.now_us);
         core.tick(self.now_us);
-        if term.is_some_and(|term| term != core.status().term) {
+        let has_saved = |before: Status| {
+            let Status { term, leader, .. } = core.status();
+            let followed = leader.filter(|&leader| leader != copy).map_or(machine.followed_term, |_| term);
+            std::mem::replace(&mut machine.followed_term, followed) != followed || term != before.term
+        };
+        if before.is_some_and(has_saved) {
             machine.held_until_us = self.now_us + machine.ballot_us;
             return;
         }
