@@ -9,7 +9,7 @@ use vatkeep_store::{Disk, Options, Restoring};
 use crate::{
     Archive, Point,
     bucket::{Fetched, READ_AT_ONCE, in_order},
-    layout::{Name, Piece, Rows, store_format_for},
+    layout::{FIRST_FORMAT, Name, Piece, Rows, store_format_for},
 };
 
 /// Fewer objects that are longer than this are held at once.
@@ -26,15 +26,18 @@ impl Archive {
         progress: &dyn Fn(u64),
     ) -> Result<()> {
         let mut restoring = Restoring::begin(disk, options, point.base.after)?;
-        let format = || store_format_for(self.format.load(Relaxed));
+        // Only this point's objects count, and not those that were read to find it.
+        let mut archive = self.clone();
+        archive.format = Arc::new(FIRST_FORMAT.into());
+        let format = || store_format_for(archive.format.load(Relaxed));
         restoring.raise_format(format())?;
-        for rows in self.fetch_all::<Rows>(point.base.rows.names(Name::Rows)) {
+        for rows in archive.fetch_all::<Rows>(point.base.rows.names(Name::Rows)) {
             let Rows { from, index, chunk } = rows??;
             restoring.add_rows(&chunk, &from, index)?;
             progress(chunk.len() as u64);
         }
         let (mut index, mut advice) = (point.base.after, String::new());
-        for piece in self.fetch_all::<Piece>(point.base.log.names(Name::Log)) {
+        for piece in archive.fetch_all::<Piece>(point.base.log.names(Name::Log)) {
             let piece = piece?.map_err(|fault| anyhow::anyhow!("{fault}{advice}"))?;
             let (last, bytes) = (piece.head.last(), piece.bytes());
             ensure!(

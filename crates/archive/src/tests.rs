@@ -129,7 +129,15 @@ impl Site {
         incarnation: u64,
         open: impl Fn() -> anyhow::Result<Archive> + Send + Sync + 'static,
     ) -> Kernel {
-        let store = Store::open(Arc::new(disk.clone()), options()).unwrap();
+        self.boot_on(Store::open(Arc::new(disk.clone()), options()).unwrap(), incarnation, open)
+    }
+
+    fn boot_on(
+        &self,
+        store: Store,
+        incarnation: u64,
+        open: impl Fn() -> anyhow::Result<Archive> + Send + Sync + 'static,
+    ) -> Kernel {
         let mut first = vec![0];
         Lineage::mark(&mut first, store.last().index + 1, u128::from(crate::random()).to_le_bytes());
         let rng = Rng::with_seed(store.append_record(first) ^ incarnation << 32);
@@ -457,15 +465,22 @@ fn pruning_keeps_the_start_of_a_stream_whose_last_piece_arrived_after_the_horizo
 }
 
 #[test]
-fn a_program_that_reads_only_the_first_format_can_restore_no_object_of_a_present_store() {
-    let site = Site::new();
-    let rows = site.boot(&SimDisk::new(1), 1).work(20).catch_up().stop();
-    site.assert_has(Time::LATEST, None, &rows);
-    let (disk, tools) = (Arc::new(SimDisk::new(2)), Options { may_raise_format: || false, ..options() });
-    site.archive
-        .restore(&site.archive.find(Time::LATEST, None).unwrap(), disk.clone(), tools, &drop)
-        .unwrap();
-    assert_eq!(Store::open(disk, tools).unwrap().format(), vatkeep_store::FORMAT_VERSION);
-    let format = |name| age::decrypt(&site.key.0.0, &fs::read(site.path(name)).unwrap()).unwrap()[0];
-    assert!(site.names().len() > 2 && site.names().into_iter().all(|name| format(name) == 2));
+fn each_point_keeps_out_the_programs_that_its_store_did() {
+    let (site, disk) = (Site::new(), SimDisk::new(1));
+    let (tools, mut points) = (Options { may_raise_format: || false, ..options() }, Vec::new());
+    for (format, of_objects) in [(4, 1), (vatkeep_store::FORMAT_VERSION, 2)] {
+        let (store, earlier) = (Store::open(Arc::new(disk.clone()), tools).unwrap(), site.names());
+        store.raise_format(format).unwrap();
+        let archive = site.archive.clone();
+        site.boot_on(store, 1, move || Ok(archive.clone())).work(20).catch_up().stop();
+        points.push((instant(), format));
+        let own = |name| age::decrypt(&site.key.0.0, &fs::read(site.path(name)).unwrap()).unwrap()[0];
+        let added = Vec::from_iter(site.names().into_iter().filter(|it| !earlier.contains(it)).map(own));
+        assert!(added.len() > 1 && added.iter().all(|it| *it == of_objects), "{added:?}");
+    }
+    for (time, format) in points.into_iter().rev() {
+        let disk = Arc::new(SimDisk::new(2));
+        site.archive.restore(&site.archive.find(time, None).unwrap(), disk.clone(), tools, &drop).unwrap();
+        assert_eq!(Store::open(disk, tools).unwrap().format(), format);
+    }
 }

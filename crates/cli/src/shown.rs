@@ -298,9 +298,7 @@ async fn had(console: &Console, passes: &[Pass], is_due: bool) -> Result<Option<
         return Ok(None);
     }
     if !in_doubt.is_empty() {
-        eprintln!(
-            "A restore that lacked urls.revoked has hidden any other URL that they were shown; see `vatkeep url list`."
-        );
+        eprintln!("A restore may have hidden other URLs that they were shown; see `vatkeep url list`.");
     }
     if in_doubt.iter().any(|pass| pass.role == Role::Admin || pass.changes > 0) {
         urls.extend(all_urls(console).await?.into_iter().filter(|url| url.kind == "root").map(|url| url.id));

@@ -1,5 +1,6 @@
 //! `join`: puts a kernel under a network's governors, and can make it a bank of a scheme, or give it an escrow of its own. It may be repeated.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -97,12 +98,21 @@ impl Join {
         let ledger = self.ledger(operator, client, charter).await?;
         let bank = root(operator, "bank", vatkeep_vats::BANK, json!([ledger])).await?;
         let mandates = crate::paging::vat_rows(client, ledger, "mandates").await?;
+        let mut used =
+            BTreeSet::from_iter(network::mandates_of(client, ledger, hubs).await?.into_iter().map(|it| it.1));
+        // What a member may pay in for the asking is no hub's mandate.
+        used.retain(|name| !name.starts_with("member:"));
+        ensure!(
+            used.len() < 2,
+            "these hubs have different mandates, so one limit cannot cover them: {used:?}"
+        );
+        let mandate = used.first().map_or(MANDATE, String::as_str);
         // Only the limit changes in one that is there.
-        let present = mandates.into_iter().find(|it| it["name"] == MANDATE);
+        let present = mandates.into_iter().find(|it| it["name"] == mandate);
         let mut terms = present.map_or_else(|| network::terms(limit), |mut it| it["terms"].take());
         terms["limit"] = json!(limit);
-        client.call::<Ref>(ledger, "mandate", &(MANDATE, terms)).await?;
-        let seat = Seat { client, ledger, bank, mandate: MANDATE, hubs };
+        client.call::<Ref>(ledger, "mandate", &(mandate, terms)).await?;
+        let seat = Seat { client, ledger, bank, mandate, hubs };
         // A hub that an earlier command named, and that has not connected, is shut out.
         let users = seat.users().await?;
         seat.confine_mandate(&users).await?;

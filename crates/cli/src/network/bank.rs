@@ -29,6 +29,15 @@ pub struct Seat<'a> {
     pub hubs: &'a [KernelId],
 }
 
+/// The mandate in force with which each of these hubs has connected a ledger.
+pub async fn mandates_of(client: &Client, ledger: Ref, hubs: &[KernelId]) -> Result<Vec<(KernelId, String)>> {
+    let of_hub = |user: &Value| {
+        let hub = hubs.iter().find(|hub| user["escrow"] == format!("{hub}/escrow"))?;
+        Some((*hub, user["mandate"].as_str()?.to_owned()))
+    };
+    Ok(vat_rows(client, ledger, "escrows").await?.iter().filter_map(of_hub).collect())
+}
+
 impl Seat<'_> {
     /// The addresses of the escrows that have connected with the mandate.
     pub async fn users(&self) -> Result<Vec<String>> {
@@ -94,18 +103,17 @@ impl Part<'_> {
         self.enlist(&seat, entry, &others, &users, true).await.map(drop)
     }
 
-    /// To enlist at a hub that has been connected with another mandate replaces that connection.
+    /// To enlist anew at a hub that has had the bank undoes whatever took the file's mandate from it.
     async fn may_reconnect(&mut self, seat: &Seat<'_>, users: &[String]) -> Result<bool> {
-        let hubs = addresses(seat.hubs, "escrow");
-        let mut agrees = true;
-        for user in vat_rows(seat.client, seat.ledger, "escrows").await? {
-            let Some(escrow) = hubs.iter().find(|it| user["escrow"] == **it && !users.contains(it)) else {
-                continue;
+        let (used, mut agrees) = (mandates_of(seat.client, seat.ledger, seat.hubs).await?, true);
+        for hub in seat.hubs.iter().filter(|hub| !users.contains(&format!("{hub}/escrow"))) {
+            let change = match used.iter().find(|it| it.0 == *hub) {
+                Some((_, other)) => format!("was connected with the mandate `{other}`"),
+                None if self.given.enlisted.contains(hub) => "has lost its use of the ledger".into(),
+                None => continue,
             };
-            let (other, own) = (&user["mandate"], seat.mandate);
-            agrees &= self.confirm(&format!(
-                "{escrow} was connected with the mandate {other}, and the file makes that \"{own}\""
-            ));
+            let (name, own) = (self.operator.name(*hub), seat.mandate);
+            agrees &= self.confirm(&format!("{name} {change}, and the file connects it with `{own}`"));
         }
         Ok(agrees)
     }

@@ -387,6 +387,9 @@ impl Part<'_> {
             Some(error) => self.fail(revoking(&gift.reference), &error.into()),
             None if is_broken => {
                 self.given.gifts.remove(&object);
+                if gift.reference == MANDATE_REFERENCE {
+                    self.given.enlisted.clear();
+                }
                 self.report.changed.push(if was_broken {
                     format!("Forgot an object that had already ended: {what}.")
                 } else {

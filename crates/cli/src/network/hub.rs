@@ -1,5 +1,7 @@
 //! A hub's part of a scheme: its links to the other hubs, and its members.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
@@ -11,6 +13,7 @@ use super::file::NetworkFile;
 use super::part::Part;
 use super::scheme::addresses;
 use crate::output::count;
+use crate::paging::vat_rows;
 
 /// Each call waits for the directory.
 const AT_ONCE: usize = 100;
@@ -127,7 +130,9 @@ impl Part<'_> {
                 }
             }
         }
-        let mut coming = Vec::new();
+        // To `admit` those has the hub remember that a file has named them, even through a restore.
+        let (mut coming, enlisted) = (Vec::new(), vat_rows(&self.client, hub, "enlisted").await?);
+        let enlisted = BTreeSet::from_iter(enlisted.iter().filter_map(|it| it.as_str()));
         for it in standings {
             // A restore takes this list back, and not what the hub has been told since.
             let is_own_act = self.given.expelled.get(&it.name) == Some(&incarnation)
@@ -138,7 +143,9 @@ impl Part<'_> {
                     .is_none_or(|act| self.confirm(&format!("the hub {act}, and the file undoes that")))
             {
                 self.given.admitted.insert(it.name.clone(), true);
-                coming.extend((it.admission != Admission::Admitted || it.is_disconnected).then_some(it));
+                let is_due =
+                    it.admission != Admission::Admitted || it.is_disconnected || enlisted.contains(&*it.name);
+                coming.extend(is_due.then_some(it));
             }
         }
         self.given.save(self.operator).await?;

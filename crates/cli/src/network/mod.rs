@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use applied::Applied;
-pub use bank::Seat;
+pub use bank::{Seat, mandates_of};
 use dropped::Wanted;
 use file::{Kernel, NetworkFile};
 use part::Part;

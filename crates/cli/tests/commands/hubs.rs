@@ -292,6 +292,23 @@ async fn apply_names_a_bank_that_a_forgotten_file_gave_a_restored_hub_which_admi
 }
 
 #[tokio::test]
+async fn a_bank_that_came_for_the_asking_is_the_files_once_that_names_it() {
+    let scheme = Scheme::new().await;
+    let (hub, banks) = (scheme.at(HUBS[0]), [(3, 1), (4, 2), (5, 1), (DIRECTORY, 1)]);
+    let write =
+        |banks| hub.put("network.toml", file(banks).replace("[[hub]]", "[[hub]]\nadmit_members = true"));
+    write(&banks[..3]);
+    for kernel in HUBS {
+        scheme.apply(kernel).await;
+    }
+    write(&banks);
+    scheme.at(DIRECTORY).until("apply network.toml", "Enlisted at k1").await;
+    assert_eq!(hub.call("hub enlisted").await["rows"], json!(["k0"]));
+    scheme.apply(HUBS[0]).await;
+    assert_eq!(hub.call("hub enlisted").await["rows"], json!([]));
+}
+
+#[tokio::test]
 async fn a_hub_admits_a_thousand_banks_that_have_yet_to_start_and_a_mistake_names_its_line() {
     let mut shop = Workshop::new();
     let (at, directory) = (shop.init("hub").await, shop.init("directory").await);

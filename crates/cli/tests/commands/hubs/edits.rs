@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{BANKS, DIRECTORY, HUBS, OPENING, Scheme, file};
+use crate::governors::sign;
 use crate::harness::eventually;
 
 #[derive(Clone)]
@@ -221,9 +222,12 @@ impl Trial {
                 let narrow = bank.ok(format_args!("ref share {}", narrow["$ref"])).await;
                 let narrow = json!({ "$ref": at.ok(format_args!("ref import {narrow}")).await });
                 at.ok(format_args!("call escrow connect '\"{name}\"' '{narrow}'")).await;
-                let users = bank.call("ledger escrows").await;
-                assert_eq!(bank.run("apply network.toml").await.code, Some(3));
-                assert_eq!(bank.call("ledger escrows").await, users);
+                for act in ["summary", r#"revoke_mandate '"narrow"'"#] {
+                    bank.ok(format_args!("call ledger {act}")).await;
+                    let users = bank.call("ledger escrows").await;
+                    assert_eq!(bank.run("apply network.toml").await.code, Some(3));
+                    assert_eq!(bank.call("ledger escrows").await, users);
+                }
             }
             Edit::StrayHub => {
                 let stray = text(&edited) + &format!("[[hub]]\nkernel = 'k{DIRECTORY}'\n");
@@ -301,4 +305,22 @@ async fn a_ledger_that_is_also_listed_as_a_vat_has_its_banks_currency() {
     at.put("network.toml", listed);
     at.run("apply network.toml").await;
     assert_eq!(at.call("ledger summary").await["currency"], "EUR");
+}
+
+#[tokio::test]
+async fn join_limits_the_mandate_that_the_hubs_have_whatever_its_name() {
+    let scheme = Scheme::new().await;
+    let (first, bank) = (scheme.at(DIRECTORY), scheme.at(BANKS[0]));
+    bank.put(
+        "network.toml",
+        file(&[(3, 1), (4, 2), (5, 1)]).replacen("currency", "mandate = 'ours'\ncurrency", 1),
+    );
+    bank.ok("apply network.toml --yes").await;
+    let governor = first.ok("governor new a.pem").await;
+    sign(&first, &format!("found --directory k0/directory --governor a={governor}"), &["a"]).await;
+    bank.ok("join change.toml --hubs k1,k2 --limit 7 --yes").await;
+    let mandates = bank.call("ledger mandates").await;
+    let in_force = mandates["rows"].as_array().unwrap().iter().filter(|it| it["revoked"] == false);
+    let limits = Vec::from_iter(in_force.map(|it| json!([it["name"], it["terms"]["limit"]])));
+    assert_eq!(limits, [json!(["ours", 7])]);
 }
