@@ -75,3 +75,8 @@ At 3 settlements a second, half of the packets are still heartbeats and their an
 | No heartbeats for the reserve, which votes on the other's word | 4 of 17 packets when idle | If only the other's link is cut, the leader has 50 ms to tell it so |
 | The reserve leaves records in its socket, unread | A wake-up for each record | It would have to read them before any vote, and a call would have to wake it |
 | Both followers sync, and the leader does not | Nothing | It has four packets for three, and a commit waits for the farther one |
+
+## Whether the reserve holds commits up
+
+By reading, and not measured: a slow or starved first follower costs a commit at most three usual waits, and the reserve then takes its place.
+A slow disk at the leader is different. Each call on the reserve lengthens the usual wait, until commits wait for that disk though both followers are quicker. That ends once it is slow enough to [lose the lead](shown-to-be-quicker.md).
