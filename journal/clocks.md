@@ -38,7 +38,7 @@ The copies date the last record in memory, so a restart of all of them [left the
 | Let the last leader lead again | Its log may not be the most recent. |
 | **Ask the last leader what its clocks read** | Chosen. Three voters that have all restarted wait for each other anyway. The one clock is compared only with itself, and nothing is stored. |
 
-In 180 simulated restarts the doubt was at most 4 ms. The report has that machine's wall clock too, since the new leader's may be an hour off.
+In 180 simulated restarts the doubt was at most 4 ms. At first that machine's clocks were believed over all others, [which was wrong](bugs/frozen-clocks-hid-an-outage.md).
 
 ## The order of incarnations
 

@@ -11,7 +11,7 @@ use vatkeep_wire::{
 use crate::{
     Boot, BootError, Kernel, Limits, MachineTime, Now, Start, Storage,
     clients::ClientPart,
-    clock::{self, Clock, HeardTime, UNMEASURED},
+    clock::{Clock, HeardTime, Testimony, UNMEASURED},
     commit::Log,
     graph::Graph,
     history::{Found, History, Past},
@@ -237,8 +237,8 @@ impl Recovery {
         // The store may have come from a clone of this machine, whose clock has the same name and another reading.
         last_anchor.machine.take_if(|_| boot.start != Start::Resume);
         let last_record_ms = if boot.start == Start::Resume { last_record_ms } else { UNMEASURED };
-        let last_record_ms = clock::narrow(last_record_ms, &heard, meta.uptime_ms, &last_anchor);
-        let (clock, anchor) = Clock::resume(boot.now, machine, last_record_ms, meta.uptime_ms, last_anchor);
+        let others = Testimony { dated_ms: last_record_ms, heard };
+        let (clock, anchor) = Clock::resume(boot.now, machine, others, meta.uptime_ms, last_anchor);
         db.anchor.put(0, anchor);
 
         let mut kernel = Kernel {

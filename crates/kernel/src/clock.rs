@@ -69,9 +69,8 @@ pub(crate) struct Clock {
 fn measure(wall: Time, machine: Option<MachineTime>, saved: Moment, last: &Anchor) -> Option<(u64, u64)> {
     let (then, machine) = last.machine.zip(machine).filter(|(then, now)| then.clock == now.clock)?;
     let by_machine = (last.moment.0 + machine.us.checked_sub(then.us)? / 1000).saturating_sub(saved.0);
-    let saved_wall = last.wall_lead_ms.map(|lead| saved.0.wrapping_add_signed(lead));
-    // A clone of the machine has a clock of the same name. A wall clock that has gone back is no witness.
-    Some(match saved_wall.and_then(|saved| wall.0.checked_sub(saved)) {
+    // A clone of the machine has a clock of the same name.
+    Some(match last.ms_by_wall(saved, wall) {
         Some(by_wall) if by_wall.abs_diff(by_machine) > AGREEMENT_MS => {
             (by_wall.min(by_machine), by_wall.max(by_machine))
         }
@@ -79,19 +78,55 @@ fn measure(wall: Time, machine: Option<MachineTime>, saved: Moment, last: &Ancho
     })
 }
 
-/// The least and the most time since the last record, by the copies' `dated` or by the clock that `last` was set by,
-/// whichever leaves less doubt.
-pub(crate) fn narrow(dated: (u64, u64), heard: &[HeardTime], uptime_ms: u64, last: &Anchor) -> (u64, u64) {
-    let saved = Moment(uptime_ms + last.downtime_ms);
+/// What the other copies say of an outage.
+pub(crate) struct Testimony {
+    /// The least and the most time since the last record.
+    pub dated_ms: (u64, u64),
+    pub heard: Vec<HeardTime>,
+}
+
+impl From<(u64, u64)> for Testimony {
+    fn from(dated_ms: (u64, u64)) -> Self {
+        Self { dated_ms, heard: Vec::new() }
+    }
+}
+
+/// The least and the most time since the moment `saved`.
+///
+/// Both clocks of the last leader's machine may have stood still, as in a paused virtual one. So they count only as far as
+/// no other machine has seen more time pass: by its dating of the last record, or within that by its wall clock.
+fn outage(
+    now: Now,
+    machine: Option<MachineTime>,
+    others: &Testimony,
+    saved: Moment,
+    last: &Anchor,
+) -> (u64, u64) {
+    let (dated, is_dated) = (others.dated_ms, others.dated_ms.1 < u64::MAX);
+    let wall_after = |it: &HeardTime, us: u64| Time(it.wall.0.saturating_add(us / 1000));
     let measure_after = |it: &HeardTime, us: u64| {
         let machine = MachineTime { us: it.machine.us.checked_add(us)?, ..it.machine };
-        measure(Time(it.wall.0.checked_add(us / 1000)?), Some(machine), saved, last)
+        measure(wall_after(it, us), Some(machine), saved, last)
     };
-    let measured = heard
-        .iter()
-        .filter_map(|it| Some((measure_after(it, it.age_us.0)?.0, measure_after(it, it.age_us.1)?.1 + 1)));
-    measured
-        .fold(dated, |best, it| std::cmp::min_by_key(best, it, |(least, most)| most.saturating_sub(*least)))
+    let measure_afar =
+        |it: &HeardTime| Some((measure_after(it, it.age_us.0)?.0, measure_after(it, it.age_us.1)?.1 + 1));
+    let afar = || others.heard.iter().filter(|_| !is_dated).find_map(measure_afar);
+    match measure(now.wall, machine, saved, last).or_else(afar) {
+        None => dated,
+        Some((_, most)) if dated.0 > most.saturating_add(LEAST_GAP_MS) => dated,
+        Some((least, most)) => {
+            let latest = others.heard.iter().map(|it| wall_after(it, it.age_us.0)).fold(now.wall, Ord::max);
+            let by_wall = last.ms_by_wall(saved, latest).filter(|ms| *ms > most.saturating_add(AGREEMENT_MS));
+            (least, by_wall.map_or(most, |ms| ms.min(dated.1).max(most)))
+        }
+    }
+}
+
+impl Anchor {
+    /// A wall clock that has gone back is no witness.
+    fn ms_by_wall(&self, since: Moment, wall: Time) -> Option<u64> {
+        wall.0.checked_sub(since.0.wrapping_add_signed(self.wall_lead_ms?))
+    }
 }
 
 impl Clock {
@@ -100,12 +135,12 @@ impl Clock {
     pub fn resume(
         now: Now,
         machine: Option<MachineTime>,
-        last_record_ms: (u64, u64),
+        others: impl Into<Testimony>,
         uptime_ms: u64,
         last: Anchor,
     ) -> (Self, Anchor) {
         let saved = Moment(uptime_ms + last.downtime_ms);
-        let (mut least_ms, most_ms) = measure(now.wall, machine, saved, &last).unwrap_or(last_record_ms);
+        let (mut least_ms, most_ms) = outage(now, machine, &others.into(), saved, &last);
         let mut gaps = last.gaps;
         let has_run = saved.0 > 0 || last.wall_lead_ms.is_some();
         if most_ms > least_ms && has_run {

@@ -291,13 +291,13 @@ async fn a_call_waits_while_no_thread_can_be_started() {
     assert_eq!(account.unwrap()["balance"], 1_000_000_000);
 }
 
-/// The fault strikes the escrow's leader while a settlement is open. The other copies' clocks are an hour ahead.
-async fn commits_through(fault: impl AsyncFnOnce(&Bank, Slot)) {
+/// The fault strikes the escrow's leader while a settlement is open. The other copies' clocks are off by so much.
+async fn commits_through(skew_s: i64, fault: impl AsyncFnOnce(&Bank, Slot)) {
     let bank = bank_on(odd_network(3)).await;
     bank.pay().await;
     let leader = whole(&bank, 0).await;
     let (own, remote): (Vec<_>, Vec<_>) = bank.network.slots().into_iter().partition(|slot| slot.kernel == 0);
-    own.iter().filter(|&&slot| slot != leader).for_each(|&slot| skew_clock(&bank.network, slot, HOUR_S));
+    own.iter().filter(|&&slot| slot != leader).for_each(|&slot| skew_clock(&bank.network, slot, skew_s));
     remote.iter().for_each(|&slot| bank.network.kill(slot));
     let client = bank.network.client(0);
     let leg = |ledger: Ref, amount: i64| json!({ "ledger": ledger, "account": 1, "amount": amount });
@@ -315,12 +315,12 @@ async fn commits_through(fault: impl AsyncFnOnce(&Bank, Slot)) {
 
 #[tokio::test]
 async fn an_open_settlement_commits_after_a_failover_to_a_machine_with_another_clock() {
-    commits_through(async |bank, leader| bank.network.kill(leader)).await;
+    commits_through(HOUR_S, async |bank, leader| bank.network.kill(leader)).await;
 }
 
 #[tokio::test]
 async fn an_open_settlement_commits_after_all_copies_restart_and_another_leads() {
-    commits_through(async |bank, leader| {
+    commits_through(-HOUR_S, async |bank, leader| {
         for _ in 0..50 {
             (0..3).for_each(|copy| bank.network.kill(Slot { copy, ..leader }));
             (0..3).for_each(|copy| bank.network.start(Slot { copy, ..leader }).unwrap());

@@ -145,6 +145,13 @@ impl World {
         self.machines[machine].clock_skew_ms = skew_ms;
     }
 
+    /// Time passes for all but both clocks of this machine, which runs no process.
+    pub fn freeze_clocks_for_ms(&mut self, machine: usize, ms: u64) {
+        self.run_for_ms(ms);
+        self.machines[machine].stood_still_us += ms * 1000;
+        self.machines[machine].clock_skew_ms -= ms.cast_signed();
+    }
+
     /// Ends every fault.
     pub(crate) fn mend(&mut self) {
         self.heal();

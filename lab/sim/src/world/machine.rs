@@ -54,6 +54,8 @@ pub struct Machine {
     pub clock_skew_ms: i64,
     /// When it last lost power, which is when its monotonic clock read zero.
     pub powered_us: u64,
+    /// Its monotonic clock has missed so much.
+    pub stood_still_us: u64,
     pub process: Option<Process>,
     pub leader: Option<Box<Leader>>,
     /// Chores that fell due while it was paused.
@@ -78,6 +80,7 @@ impl Machine {
             disks_swapped: 0,
             clock_skew_ms: 0,
             powered_us: 0,
+            stood_still_us: 0,
             process: None,
             leader: None,
             tick_at_us: 0,
@@ -95,7 +98,7 @@ impl Machine {
 
     pub fn time(&self, number: usize, now_us: u64) -> MachineTime {
         let clock = (u128::from(self.powered_us) << 64 | number as u128).to_le_bytes();
-        MachineTime { clock, us: now_us - self.powered_us }
+        MachineTime { clock, us: (now_us - self.powered_us).saturating_sub(self.stood_still_us) }
     }
 
     pub fn clocks(&self, number: usize, now_us: u64) -> Clocks {
