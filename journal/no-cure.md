@@ -52,3 +52,28 @@ Four more need no second run:
 | The archive must lag after a start | It is a choice: the kernel could confirm nothing until the archive has its rows. |
 | Only the last 100,000 of 0.6's settlements can be logged | The rest could go to a ledger as their witness. They now all go to the directory, in slices. |
 | What an escrow of 0.6 had pruned is on no machine | The ledger beside it may still have the sealed terms at the upgrade, which now fetches them. It stands if both had pruned. |
+
+## A restored bank and an absent ledger (S3)
+
+A bank with its own escrow loses both with one disk. A payment that it made since its backup is then only at its payee's ledger.
+
+| The run in which it should serve | The run that looks the same |
+|---|---|
+| West is away, and was never paid since the backup. | West was paid an account's whole balance, and went away. To open lets that be spent twice. |
+
+So it waits for west, or for `open_without`. Each cure needs another record of the payment, and none was built.
+
+| Record | What stands in the way |
+|---|---|
+| The log names each ledger that has ever been paid | It helps only if west never was, and a member connects another only to pay it |
+| The log names those that were paid lately | A payment after a quiet spell would wait for the directory, which no payment may |
+| A witness keeps each such payment | Every payment needs a third kernel and one more round trip. The escrow could then do without one absent kernel, but not two, and among hundreds two are often away. |
+
+## A lying escrow and a screened hold (N26)
+
+| The run in which it must apply the commit | The run that looks the same |
+|---|---|
+| The hook accepted, the payer's ledger has committed, and the verdict was lost with the disk. | The hook declined, or was never asked, and the escrow lies. |
+
+To log each decline would stop only the liar that had asked for the vote, and that one can give the same legs back under a new number. A signed vote would tell the runs apart, but an escrow of an
+earlier release has none, nor has one that was lost too, and a liar can say that it is either. To log each acceptance would make every screened payment wait for the directory.

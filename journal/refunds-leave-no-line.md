@@ -13,7 +13,7 @@ These were weighed by reading, and not built.
 | E24 | A payer's decline turns a dropped try into a refund | Another ledger may already have been sent the drop, so a restored escrow would hear two ends. Nor does it help if the decline is lost with the ledger's disk. |
 | E24 | The escrow repeats such a try itself | The other ledger is still failing, so the repeat is dropped in the same way |
 | E24 | A decline holds its keys until the escrow's end | A second round trip for every refund, and an earlier escrow sends no such end |
-| E25 | Answer a repeat only once the directory has it | No repeat would be answered while the directory is away |
+| E25 | Answer a repeat only once the directory has it | No repeat would be answered while the directory is away. It is done only where the payer's ledger shares the escrow's disk. |
 | E25 | A witness keeps the repeat | The payee already has a record under the try's number. A new number must not overtake queued reserves, so it needs a second try for each repeat. |
 | E27 | The end's tag has the code | An escrow that is restored with earlier code would not know that tag, and would drop a try that it had called refunded |
 | E27 | A payer's decline always becomes the reason | A timeout or a `cancel` would change its code, and two payers could be heard in another order after a restore |

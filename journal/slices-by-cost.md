@@ -24,3 +24,20 @@ Batches and messages keep their real size under those limits. Wider seeds of `no
 At first `is_spent()` could turn false again, since reading earns fuel, and a loop could then take an early end for the last. A reader saw that. It now stays true.
 
 **Cost.** A module that asks needs a kernel of 0.8, so kernels are upgraded before their vats, as ever.
+
+## At five times the size
+
+These ran on real processes, on three or four cores of a machine that was busy with other work. So the times are rough. None trapped.
+
+| Case | Size | Time | Larger | Time |
+|---|---|---|---|---|
+| limits/01 | 100 settlements over 1,000 ledgers | 252 s | 500 | 661 s |
+| limits/02 | 80,000 that wait for a ledger | 409 calls of `prune` | 400,000 | about 2,100 |
+| limits/07 | 500,000 payments | 55 s | 2.5 million | 176 s |
+| banks/04 | 406,000 paid, and 10,000 open at the backup | 7 s to recover | 1.4 million, and 50,000 | 11 s |
+| banks/08 | 270,000 on hold | 14 s | 450,000 | 27 s to put on hold |
+
+banks/08 did not get 1.35 million on hold: an outbox admits about 500,000. limits/02 needed several streams, since one took only about 220,000 open calls.
+limits/01 is slow for its width. Each ledger's report reads and writes each whole try, so its time grows with the square of the ledgers.
+
+Seeds 14 to 399 of `no_mix_of_scattered_work_traps` ran with no trap, and each prune ended.

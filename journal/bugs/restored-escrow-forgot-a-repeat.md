@@ -2,6 +2,7 @@
 - **Found by:** an independent test.
 - **How it showed:** `status` gave `null` for it, if the directory had not had it when the disk was lost.
 - **Cause:** The payer's ledger named the try that had paid, and kept nothing.
-- **Fix:** It keeps the repeat's sealed terms and that try's name, and reports them. Once the restored escrow has judged the try, it asks all its ledgers again whether the legs are the same. So a ledger's word changes no end.
-- **Test:** `a_repeat_outlasts_its_escrow_though_the_directory_lacks_it`, which was an expected failure, and `no_answer_about_an_id_is_taken_back`.
-- **Cost:** Two rows at the payer's ledger for each repeat through another escrow, until they are pruned.
+- **Fix:** It keeps the repeat's sealed terms and that try's name, and reports them. Once the restored escrow has judged the try, it asks all its ledgers again whether the legs are the same. So a ledger's word changes no end. If that ledger is at the escrow's kernel, the answer waits until the directory has the repeat.
+- **Test:** `a_repeat_outlasts_its_escrow_though_the_directory_lacks_it`, which was an expected failure, `a_repeat_beside_its_payer_is_answered_once_the_directory_has_it` and `no_answer_about_an_id_is_taken_back`.
+- **Cost:** Two rows at the payer's ledger for each repeat through another escrow, until they are pruned. A repeat beside its payer takes a round trip to the directory, and waits while that is away.
+- **Not covered:** A repeat beside its payer, at an escrow that has no directory. That escrow opens only on its operator's word.

@@ -42,7 +42,14 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         match answer {
             Ok(None) => self.agree(part),
             Ok(Some(Objection::Screening)) if was_reserve && !is_vote => effects.ask_for_vote = true,
-            Ok(Some(objection)) => self.object(part, objection),
+            Ok(Some(objection)) => {
+                let is_repeat_beside =
+                    matches!(objection, Objection::Paid(_)) && !is_remote && !self.has_when;
+                self.object(part, objection);
+                if is_repeat_beside && self.owner().is_some() {
+                    self.head.witnessed.get_or_insert_default();
+                }
+            }
             Err(failure) if is_vote => self.lose_vote(part, failure),
             Err(failure) if failure.may_be_anothers() => {
                 // A reserve is never sent again, so the try makes way for another, as if it had been put off.

@@ -102,7 +102,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         if core::mem::replace(is_asked, true) {
             return;
         }
-        if self.is_finished() {
+        if self.all(Stage::Done) {
             self.parts.iter_mut().for_each(|part| part.stage = Stage::Recalled);
         } else {
             self.doubt_repeat(Why::RepeatUnasked);

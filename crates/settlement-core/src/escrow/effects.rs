@@ -131,7 +131,10 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
         let has_outcome = self.outcome() != Outcome::Pending;
         let is_free = self.has_lapsed() && self.are_payers_free();
         let is_due = self.end().is_some() && self.is_over() || has_outcome && self.is_early || is_free;
-        if !is_due || is_waiting && self.makes_way() {
+        // Only the log gives a repeat back so, and that one has been called committed.
+        let is_logged =
+            matches!(self.bar(), Some(Bar::Paid { is_asked: true, .. })) && self.any(Stage::Unknown);
+        if !is_due || is_logged || is_waiting && self.makes_way() {
             return None;
         }
         let may_yet_have_one = self.end() != Some(End::Dropped) && self.bar().is_none();

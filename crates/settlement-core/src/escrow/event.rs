@@ -147,6 +147,10 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             Event::Repeated(end, owner) => {
                 self.end_as(end);
                 self.head.set_bar(Bar::Paid { owner, is_asked: true });
+                self.parts
+                    .iter_mut()
+                    .filter(|it| it.stage == Stage::Recalled)
+                    .for_each(|it| it.reach(Stage::Unknown));
             }
             Event::Judged(findings) => self.judge(findings),
             Event::FoundPaid(part, owner) => self.find_paid(part, owner),

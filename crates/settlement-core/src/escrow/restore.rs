@@ -117,6 +117,7 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             let unsure =
                 self.parts.iter_mut().filter(|it| matches!(it.stage, Stage::Absent | Stage::Revived));
             unsure.for_each(|part| part.stage = Stage::Unknown);
+            self.await_ends();
         }
     }
 
@@ -128,6 +129,13 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             self.head.set_bar(Bar::Paid { owner, is_asked: false });
             self.head.is_refused = false;
             self.parts[part].reach(Stage::Done);
+            self.await_ends();
+        }
+    }
+
+    /// A repeat's ledgers are asked about it only once each has its end, and are not given up before that.
+    fn await_ends(&mut self) {
+        if matches!(self.bar(), Some(Bar::Paid { is_asked: false, .. })) && !self.has_when {
             self.parts
                 .iter_mut()
                 .filter(|it| it.stage == Stage::Unknown)

@@ -24,7 +24,7 @@ pub struct Head<R, O, W> {
     pub may_wait: bool,
     /// Its client has had an error, and its ID may be another try's.
     pub is_refused: bool,
-    /// Only a try whose ledgers are all beside its escrow has this.
+    /// Only a try that a lost disk would take every trace of has this.
     pub witnessed: Option<Witnessed<W>>,
 }
 

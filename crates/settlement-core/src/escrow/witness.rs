@@ -3,12 +3,14 @@
 //!
 //! A ledger at another kernel, or else the directory, is its *witness*. That is given a *fact* before the fact
 //! is said or applied: the try's end, or that it is a funded deal.
+//!
+//! So is a repeat whose payer's ledger is beside the escrow, since only that one knows that it is a repeat.
 
 use core::ops::DerefMut;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attempt, Part, Stage, State, Terms};
+use super::{Attempt, Bar, Outcome, Part, Stage, State, Terms};
 use crate::End;
 
 /// A try's end, or none for a deal that is funded.
@@ -52,8 +54,17 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
             State::Committing { .. } => true,
             State::Aborting(_) if self.may_be_revived() => true,
             State::Aborting(_) if self.is_unbarred_refund() => self.has_kept_refund(),
+            State::Aborting(_) if self.is_confirmed_repeat() => true,
             State::Aborting(_) => witnessed.may_be_marked,
         }
+    }
+
+    /// Whether every ledger has said that the owner had these legs, and it has yet to be called committed for that.
+    pub fn is_confirmed_repeat(&self) -> bool {
+        matches!(self.bar(), Some(Bar::Paid { is_asked: true, .. }))
+            && self.outcome() == Outcome::Pending
+            && !self.has_when
+            && self.all(Stage::Done)
     }
 
     /// The latest fact that a witness has, and that witness.

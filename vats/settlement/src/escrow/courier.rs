@@ -9,7 +9,7 @@ use super::{
     links::LONGEST_PAUSE_MS,
     migrate::left_inside,
     recovery::{self, Session, Vigil},
-    witnesses::Search,
+    witnesses::{Search, await_log},
 };
 
 #[record]
@@ -72,6 +72,9 @@ pub(super) enum Task {
     /// As `AskAgain`, for anything that the part owes. The last is the pause.
     #[serde(rename = "AskAfter")]
     AskAfter(u64, usize, u64, u64),
+    /// Waits, in this history, until the directory has these repeats.
+    #[serde(rename = "AwaitLog")]
+    AwaitLog(u64, Bytes),
 }
 
 /// Only the kernel ever holds it.
@@ -143,6 +146,10 @@ impl Task {
                 tail!(Escrow::run_errand(this, Self::EndStrays))
             }
             Self::EndStrays => return,
+            Self::AwaitLog(history, facts) => match await_log(this, history, &facts).await {
+                true => tail!(Escrow::run_errand(this, Self::AwaitLog(history, facts))),
+                false => return,
+            },
             Self::SayFunded(number, logged_in) => {
                 match super::migrate::unmarked::say_funded(this, number, logged_in).await {
                     Some(logged_in) => tail!(Escrow::run_errand(this, Self::SayFunded(number, logged_in))),

@@ -252,8 +252,10 @@ impl Escrow {
         if round.len() == 1 {
             self.queue.gathering.warm = 0;
         }
-        self.begin_search(this, &mut round);
-        self.launch(this, round, None)
+        let facts = self.take_facts(this, &mut round);
+        let flight = self.launch(this, round, None);
+        self.begin_search(this, facts);
+        flight
     }
 
     /// Sends what these tries owe, in a new flight.

@@ -3,13 +3,13 @@
 use vatkeep_sdk::prelude::*;
 
 use super::{
-    Act, Courier, Escrow, Outcome, Status, Task,
+    Courier, Escrow, Outcome, Status, Task,
     attempt::{Event, Head, Terms, Try},
     manifest::HEARD,
     replies::{Outbox, Reply},
     tries::{Home, Near},
 };
-use crate::{party::Role, wire::End};
+use crate::wire::End;
 
 pub(super) struct InHand {
     pub number: u64,
@@ -152,7 +152,8 @@ impl Escrow {
     /// Lists the outcomes that are new.
     pub(super) fn announce(&mut self, round: &mut Round) {
         let (mut listed, mut repeats) = (Vec::new(), Vec::new());
-        for InHand { number, attempt } in round {
+        for it in round {
+            let InHand { number, attempt } = &mut *it;
             let Some(outcome) = attempt.proven_outcome() else { continue };
             let has_paid = attempt.end() == Some(End::Committed);
             if !has_paid
@@ -167,13 +168,11 @@ impl Escrow {
                 continue;
             }
             attempt.apply(Event::Listed);
-            if !has_paid {
-                repeats.extend(self.repeat_to_log(*number, attempt));
+            if attempt.owner().is_some() && !attempt.is_witnessed() {
+                repeats.push(&*it);
             }
         }
-        if !repeats.is_empty() {
-            self.log(&Act::Repeats(repeats));
-        }
+        self.log_repeats(&repeats);
         if !listed.is_empty() && self.outcomes.feed.is_another_second() {
             self.retention.read_clocks(&mut self.clocks);
         }

@@ -19,7 +19,7 @@ use crate::{
     Cause, PATIENCE,
     ledger::DoorCalls,
     packing::{append, pack, unpack},
-    party::{Party, Role},
+    party::{self, Party, Role},
     wire::{self, End, Item},
 };
 
@@ -86,6 +86,20 @@ impl Search {
         }
         this.update(|escrow| escrow.go_on_searching(this, self.clone()))
     }
+}
+
+/// For repeats, whose witness is the directory, since their other ledgers have another record under their numbers. Returns whether to
+/// go on waiting.
+pub(super) async fn await_log(this: Ref<Escrow>, history: u64, facts: &[u8]) -> bool {
+    let is_logged = party::recorded(this).await.is_ok();
+    if history != incarnation() {
+        return false;
+    }
+    match is_logged {
+        true => this.update(|escrow| escrow.note_witness(this, unpack(facts), Some(IN_LOG))),
+        false => sleep(TURN).await,
+    }
+    !is_logged
 }
 
 /// How it stands with witnesses.
@@ -203,16 +217,28 @@ impl Escrow {
             && (0..attempt.parts().len()).all(|part| !self.links.get(attempt.ledger(part)).is_remote)
     }
 
-    /// Only for tries that have come through the queue. A restored ledger asks for no try before its last, so a fact must
-    /// overtake no reserve.
-    pub(super) fn begin_search(&mut self, this: Ref<Self>, round: &mut Round) {
-        let mut facts = Vec::new();
+    /// Only for tries that have come through the queue. Returns the facts for [`Self::begin_search`].
+    pub(super) fn take_facts(&mut self, this: Ref<Self>, round: &mut Round) -> Vec<(u64, Fact)> {
+        let (mut facts, mut repeats) = (Vec::new(), Vec::new());
         for it in
             round.iter_mut().filter(|it| it.attempt.needs_search() && self.recovery.may_decide(it.number))
         {
             it.attempt.apply(Event::Sought);
-            facts.push((it.number, it.attempt.end()));
+            match it.attempt.is_confirmed_repeat() {
+                true => repeats.push(&*it),
+                false => facts.push((it.number, it.attempt.end())),
+            }
         }
+        if !repeats.is_empty() {
+            self.log_repeats(&repeats);
+            let facts = Vec::from_iter(repeats.iter().map(|it| (it.number, it.attempt.end())));
+            Courier::spawn(this, Task::AwaitLog(incarnation(), pack(&facts)));
+        }
+        facts
+    }
+
+    /// Once their round has been sent. A restored ledger asks for no try before its last, so a fact must overtake no reserve.
+    pub(super) fn begin_search(&mut self, this: Ref<Self>, facts: Vec<(u64, Fact)>) {
         if !facts.is_empty() {
             let (history, begun) = (incarnation(), Moment::now());
             let mut search = Search {
@@ -332,6 +358,10 @@ impl Escrow {
             Some(ledger) => ledger.clone_into(&mut self.witnesses.state.last),
             None => self.waive_witnesses(true),
         }
+        self.note_witness(this, facts, witness);
+    }
+
+    fn note_witness(&mut self, this: Ref<Self>, facts: Vec<(u64, Fact)>, witness: Option<&str>) {
         let mut round = self.take_up(facts.iter().map(|(number, _)| *number).collect());
         for (number, fact) in facts {
             let Some(it) = find(&mut round, number) else { continue };

@@ -11,7 +11,7 @@ use super::{
     share::{PackedShare, items},
     tries::Session,
 };
-use crate::wire::{Answer, End, ItemOf, Objection, Times};
+use crate::wire::{Answer, End, ItemOf, NO_SEAL, Objection, Times};
 
 /// With fewer reserves in a message, rows apart are cheaper.
 pub(super) const FEWEST_BATCHED: usize = 3;
@@ -45,7 +45,8 @@ impl Ledger {
                         continue;
                     }
                     self.take_hold_to_end(&session, number, end, found).and_then(|held| {
-                        let was_held = held.is_some();
+                        let (was_held, seal) =
+                            (held.is_some(), note.last_chunk().copied().filter(|it| *it != NO_SEAL));
                         if end == End::Committed {
                             self.note_time(
                                 &session,
@@ -53,9 +54,9 @@ impl Ledger {
                                 (!was_held).then_some((place, number)),
                             );
                         }
-                        self.end_try(&mut session, number, held, end, tag, share)?;
+                        self.end_try(&mut session, number, held, end, tag, share.map(|it| (it, seal)))?;
                         if end == End::Refunded {
-                            let own = self.take_seal((session.connection.number, number), was_held, note);
+                            let own = self.take_seal((session.connection.number, number), was_held, seal);
                             answer.grounds.extend(own.map(|it| (place, it)));
                         }
                         Ok(())

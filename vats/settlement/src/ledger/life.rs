@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Cause,
     cause::Reason,
-    wire::{End, Grounds, Move, NO_SEAL, Objection, Owner},
+    wire::{End, Grounds, Move, Objection, Owner, Seal},
 };
 
 const UNVOTED: &str = "the ledger's hook has not accepted it";
@@ -230,8 +230,9 @@ impl Ledger {
         held: Option<Held>,
         end: End,
         tag: [u8; 8],
-        share: Option<PackedShare>,
+        unheld: Option<(PackedShare, Option<Seal>)>,
     ) -> Result<(), Objection> {
+        let (share, seal) = unheld.unzip();
         let name = (session.connection.number, number);
         let record = if held.is_some() { Record::Held } else { self.tries.ended_record(name) };
         let is_pruned = record == Record::Nothing && self.tries.is_forgotten(name);
@@ -252,7 +253,8 @@ impl Ledger {
                 self.end_hold_of(session, number, held, end, Some(tag))
             }
             (Some(Effect::Refund), None, Some(share)) => {
-                if self.was_refunded_before(&session.connection, number, &share) {
+                // An escrow that has lost the code cannot tell whether this very try had used up the key.
+                if self.was_refunded_before(&session.connection, number, &share) && seal.flatten().is_some() {
                     self.tries.keep_grounds(name, &Grounds::Own(Cause::RefundedBefore));
                 }
                 self.keep_refund(session, number, share, Some(tag))
@@ -272,13 +274,15 @@ impl Ledger {
         }
     }
 
-    /// For a refund to which it has agreed. The escrow's code takes the place of the ledger's own, unless that is of a repeat.
+    /// For a refund to which it has agreed. The escrow's first code takes the place of the ledger's own, unless that is of a repeat.
     /// Returns what it has if it does not take the seal.
     #[cold]
-    pub(super) fn take_seal(&mut self, name: TryName, was_held: bool, note: &[u8]) -> Option<Grounds> {
+    pub(super) fn take_seal(&mut self, name: TryName, was_held: bool, seal: Option<Seal>) -> Option<Grounds> {
         let own = if was_held { None } else { self.tries.grounds(name) };
-        let is_repeat = matches!(own, Some(Grounds::Own(Cause::RefundedBefore) | Grounds::Paid(_)));
-        let Some(&seal) = note.last_chunk().filter(|seal| **seal != NO_SEAL && !is_repeat) else {
+        let is_final = own
+            .as_ref()
+            .is_some_and(|it| !matches!(it, Grounds::Own(code) if *code != Cause::RefundedBefore));
+        let Some(seal) = seal.filter(|_| !is_final) else {
             return own;
         };
         if was_held || own.is_some() || self.tries.ended_record(name) != Record::Nothing {

@@ -52,10 +52,12 @@ fn run(seed: u64) -> usize {
     println!("seed {seed}");
     let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new());
     let market = Enrolled::new(&world);
-    let markets = [&market.market, &market.spare()];
+    let is_beside = seed % 2 == 1;
+    let markets = [&market.market, &if is_beside { beside_the_payer(&market) } else { market.spare() }];
     let desks = markets.map(|it| world.remote(it.escrow.desk().wait().unwrap()).pin());
-    let kernels = [markets[0].hub, markets[1].hub, market.banks[0], market.banks[1]];
-    let (mut said, mut backups) = (Said::default(), back_up(&world, &kernels));
+    let kernels =
+        &[markets[0].hub, markets[1].hub, market.banks[1], market.banks[0]][..4 - usize::from(is_beside)];
+    let (mut said, mut backups) = (Said::default(), back_up(&world, kernels));
     let ask = |said: &mut Said| {
         for id in (0..IDS).map(|it| it.to_string()) {
             for (escrow, desk) in desks.iter().enumerate() {
@@ -75,17 +77,22 @@ fn run(seed: u64) -> usize {
     };
     for _ in 0..80 {
         let (escrow, place) = (random.usize(..2), random.usize(..kernels.len()));
-        match random.u8(..20) {
+        let deed = random.u8(..20);
+        println!("deed {deed}, at escrow {escrow} or kernel {place}");
+        match deed {
             0..8 => {
                 let (id, amount) = (random.usize(..IDS).to_string(), [1, 1, 5000][random.usize(..3)]);
                 let mut terms = markets[escrow].swap(&id, amount);
                 terms.legs[1].account = [2, 2, 2, 9][random.usize(..4)];
                 terms.timeout_ms = Some([100, 5000][random.usize(..2)]);
+                println!("  `{id}`: {amount} to {}, within {:?}", terms.legs[1].account, terms.timeout_ms);
                 desks[escrow].settle(terms);
                 (0..random.u8(..20)).for_each(|_| _ = world.step());
             }
             8..11 => {
-                world.cut(kernels[escrow], [market.banks[0], market.banks[1], market.home][random.usize(..3)])
+                let other = [market.banks[0], market.banks[1], market.home][random.usize(..3)];
+                println!("  cut from {other:?}");
+                (other != kernels[escrow]).then(|| world.cut(kernels[escrow], other));
             }
             11 => world.set_disk_full(market.banks[1], random.bool()),
             12 => world.heal(),
@@ -108,7 +115,8 @@ fn run(seed: u64) -> usize {
 
 #[test]
 fn no_answer_about_an_id_is_taken_back() {
-    assert!(seeds(0..100).map(run).sum::<usize>() > 0);
+    // The last four each found a fault of their own.
+    assert!(seeds((0..100).chain([240, 303, 1009, 1049])).map(run).sum::<usize>() > 0);
 }
 
 #[test]
@@ -124,19 +132,26 @@ fn a_repeat_is_never_pending_again_while_its_escrow_recovers() {
 }
 
 #[test]
-#[should_panic(expected = "it is unknown")]
-fn known_issue_a_repeat_beside_its_payer_is_forgotten_if_the_directory_lacks_it() {
-    let world = World::new();
-    let market = Enrolled::new(&world);
-    let own = beside_the_payer(&market);
-    market.pay("x", 1);
-    let backup = back_up(&world, &[own.hub]);
-    world.cut(own.hub, market.home);
-    own.pay("x", 1);
-    restore(&world, &backup);
-    world.heal();
-    world.advance(A_WHILE);
-    assert!(own.outcome("x").is_some(), "it is unknown");
+fn a_repeat_beside_its_payer_is_answered_once_the_directory_has_it() {
+    for payee in [0, 1] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let own = beside_the_payer(&market);
+        let pay = |through: &Market<'_>| through.exchange("x", &[(0, 1, -1), (payee, 2, 1)]).poll();
+        pay(&market);
+        world.run();
+        let backup = back_up(&world, &[own.hub]);
+        world.cut(own.hub, market.home);
+        pay(&own);
+        world.advance(5 * A_WHILE);
+        assert_eq!(own.outcome("x"), Some(Outcome::Pending));
+        world.heal();
+        world.advance(A_WHILE);
+        assert_eq!(own.outcome("x"), Some(Outcome::Committed));
+        restore(&world, &backup);
+        assert_eq!(own.outcome("x"), Some(Outcome::Committed));
+        own.assert_nothing_frozen();
+    }
 }
 
 #[test]

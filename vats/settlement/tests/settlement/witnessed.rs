@@ -1,8 +1,16 @@
 //! Settlements whose ledgers all share their escrow's kernel.
 
-use std::time::Duration;
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
-use vatkeep_settlement::escrow::WaitUntil;
+use vatkeep_sdk::{
+    Bytes,
+    abi::{Delivery, Host},
+};
+use vatkeep_settlement::{escrow::WaitUntil, wire::Item};
 
 use crate::{
     beside::{beside, beside_in_0_6},
@@ -642,5 +650,46 @@ fn an_end_that_a_backup_had_yet_to_log_is_said_after_its_restore() {
             assert_eq!(market.outcome("x"), Some(outcome));
             market.assert_nothing_frozen();
         }
+    }
+}
+
+/// A restored ledger asks for no try before its last.
+#[test]
+fn no_fact_overtakes_a_reserve_on_its_way_to_the_witness() {
+    for seed in seeds(0..20) {
+        let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new());
+        let (market, reserves) = (beside(&world), Rc::new(RefCell::new(Vec::new())));
+        let (last, seen) = (Cell::new(0), reserves.clone());
+        let watched = move |delivery: Delivery<'_>, host: &mut dyn Host| {
+            if let Delivery::Call { method: "exchange", args, .. } = &delivery {
+                let (_, batch): (String, Bytes) = vatkeep_sdk::cbor::decode(*args).unwrap();
+                for item in wire::items(&batch) {
+                    match item.unwrap() {
+                        Item::Reserve { number, .. } => seen.borrow_mut().push((number, last.get())),
+                        Item::End { number, .. } => last.set(last.get().max(number)),
+                        Item::Recall { .. } => {}
+                    }
+                }
+            }
+            ledger::run(delivery, host)
+        };
+        world.upgrade(market.banks[1], "ledger", watched, ()).unwrap();
+        let desks = [(); 4].map(|()| world.remote(market.escrow.desk().wait().unwrap()).pin());
+        let west = market.tellers[1];
+        for id in 0..60 {
+            let terms = Settlement::new(id.to_string(), vec![Leg::new(west, 1, -1), Leg::new(west, 2, 1)]);
+            desks[id % 4].settle(if random.u8(..4) == 0 { market.inside(&terms.id, 1) } else { terms });
+            match random.u8(..8) {
+                0 => world.advance(Duration::from_secs(1)),
+                1 => _ = world.step(),
+                _ => {}
+            }
+        }
+        market.assert_nothing_frozen();
+        let reserves = reserves.borrow();
+        assert!(
+            !reserves.is_empty() && reserves.iter().all(|(its, last)| its > last),
+            "seed {seed}: {reserves:?}"
+        );
     }
 }

@@ -19,10 +19,14 @@ use crate::{
 pub(crate) type Repeat = (u64, End, Owner, Bytes);
 
 impl Escrow {
-    /// For a try that is called committed since another had paid. No client waits for the directory to have it.
-    pub(in crate::escrow) fn repeat_to_log(&self, number: u64, attempt: &Try) -> Option<Repeat> {
-        let owner = attempt.owner().filter(|_| self.party().read(Party::is_enrolled))?;
-        Some((number, attempt.end()?, Owner::clone(owner), attempt.for_log()))
+    /// For tries that are to be called committed since others had paid.
+    pub(in crate::escrow) fn log_repeats(&self, repeats: &[&InHand]) {
+        let logged = |InHand { number, attempt }: &&InHand| {
+            Some((*number, attempt.end()?, Owner::clone(attempt.owner()?), attempt.for_log()))
+        };
+        if !repeats.is_empty() && self.party().read(Party::is_enrolled) {
+            self.log(&Act::Repeats(repeats.iter().filter_map(logged).collect()));
+        }
     }
 
     pub(super) fn replay_repeats(&mut self, repeats: Vec<Repeat>) -> usize {

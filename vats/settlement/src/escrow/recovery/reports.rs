@@ -151,7 +151,7 @@ impl Escrow {
                 it.attempt.date_beside(dates[&number].beside.map_or(at, |at| at.min(now())));
             }
             if it.attempt.outcome() == Outcome::Pending {
-                self.claim_id(&it);
+                self.claim_id_after(&it, &round);
             }
             self.read_ahead(number, &it.attempt, false);
             if it.attempt.is_finished() {
@@ -261,12 +261,22 @@ impl Escrow {
     }
 
     /// An ID leads to its committed try, or else to its latest.
-    pub(in crate::escrow) fn claim_id(&mut self, InHand { number, attempt }: &InHand) {
+    pub(in crate::escrow) fn claim_id(&mut self, it: &InHand) {
+        self.claim_id_after(it, &[]);
+    }
+
+    /// The same, after others that this crank has yet to store.
+    fn claim_id_after(&mut self, InHand { number, attempt }: &InHand, earlier: &[InHand]) {
         let key = attempt.key(self.counts.salt);
         let gives_way = |other: u64| {
-            let is_undecided = |it: Try| it.outcome() == Outcome::Pending && it.end() != Some(End::Committed);
+            let is_undecided =
+                |it: &Try| it.outcome() == Outcome::Pending && it.end() != Some(End::Committed);
             attempt.end() == Some(End::Committed)
-                || other < *number && self.attempt(other).is_some_and(is_undecided)
+                || other < *number
+                    && match earlier.iter().find(|it| it.number == other) {
+                        Some(it) => is_undecided(&it.attempt),
+                        None => self.attempt(other).as_ref().is_some_and(is_undecided),
+                    }
         };
         if (attempt.end() != Some(End::Dropped) || attempt.owner().is_some())
             && self.numbers.get(&key).is_none_or(|it| it != *number && gives_way(it))

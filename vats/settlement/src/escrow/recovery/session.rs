@@ -323,8 +323,8 @@ impl Session {
                     return Ok(None);
                 }
                 let (freed, last) = self.act(this, |escrow| escrow.free_holds(name, &holds))?;
-                crate::wire::read_answer(freed.await, holds.len())?;
-                Step::Free(last)
+                let is_done = crate::wire::read_answer(freed.await, holds.len())?.undone.is_empty();
+                Step::Free(if is_done { last } else { after })
             }
             Step::Abandon(after) => {
                 sleep(Duration::ZERO).await;

@@ -112,7 +112,17 @@ impl Ledger {
             }
         }
         for entry in run {
+            let reason = match entry {
+                Booked::End { number, .. } | Booked::Try { number, .. } => {
+                    reasons.get(&number).map(|it| ((session.connection.number, number), it))
+                }
+                _ => None,
+            };
             if !self.lacks(&session.connection, gap, &entry) {
+                // Its backup may have only its own code.
+                reason
+                    .filter(|it| self.tries.ended(it.0).is_some())
+                    .inspect(|it| self.tries.keep_grounds(it.0, it.1));
                 continue;
             }
             if let Booked::Try { share, end: None | Some((End::Committed, _)), .. }
@@ -133,15 +143,10 @@ impl Ledger {
                 Booked::End { number, .. } | Booked::Try { number, .. } => dates.get(&number).copied(),
                 _ => None,
             };
-            let refund = match entry {
-                Booked::End { number, end: End::Refunded, .. }
-                | Booked::Try { number, end: Some((End::Refunded, _)), .. } => reasons.get_key_value(&number),
-                _ => None,
-            };
             let (dated, last_line) = (self.date_booked(booked), self.feed.last());
             session.dated = Some(dated);
             fetched += u64::from(self.put_back(&mut session, entry, scope.as_deref())?);
-            refund.inspect(|(number, it)| self.tries.keep_grounds((session.connection.number, **number), it));
+            reason.inspect(|it| self.tries.keep_grounds(it.0, it.1));
             self.mark_recovered(last_line, dated);
         }
         self.end_session(&session);
