@@ -7,3 +7,4 @@
 - **Test:** `a_restored_escrow_gets_a_refunds_code_back` and `a_repeat_that_times_out_tells_of_an_earlier_refund`, which were expected failures, `a_repeat_is_never_pending_again_while_its_escrow_recovers` and `no_answer_about_an_id_is_taken_back`.
 - **Cost:** A row of about 20 bytes for each refund, until it is pruned. One more round trip if a payer's ledger declines a try that was already being refunded. Answers and pages have more at their ends, where earlier releases read nothing.
 - **Three more that the property test found:** A restored escrow replaced the code that a book had given, with one from its backup. A restored ledger kept its own code where its backup had the decline. And of two tries of an ID in one page of a report, the earlier took the ID.
+- **And one that the witness found:** A ledger had pruned a try's decline before its end came, and took the try's own key for an earlier refund's. It now says nothing of a try that it may have pruned.

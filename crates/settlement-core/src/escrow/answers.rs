@@ -111,7 +111,12 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
                     self.explain(reason.clone());
                 }
                 self.refund(reason);
-                if lacks_refund || lacks_reason { Absent } else { Done }
+                match (lacks_refund, lacks_reason) {
+                    (false, false) => Done,
+                    // It has the keys, so it needs no share. A deal that seemed to be held could be revived.
+                    (false, true) if !self.has_when => Held,
+                    _ => Absent,
+                }
             }
             // It is closed, and is asked again.
             (Unmarked, Lost) => Unmarked,

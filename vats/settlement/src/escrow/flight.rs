@@ -297,6 +297,7 @@ impl Escrow {
             if is_revived && self.awaits_upgrade(it, part, said.as_ref().ok().and_then(Option::as_ref)) {
                 continue;
             }
+            let has_declined = matches!(said, Ok(Some(wire::Objection::Declined(_))));
             let has_trapped = said.as_ref().is_err_and(|error| !message.is_vote && is_trap(error));
             let answer = match said {
                 Ok(objection) => Ok(objection.map(vetted)),
@@ -307,6 +308,10 @@ impl Escrow {
             };
             let Message { is_vote, is_remote, .. } = *message;
             let effects = it.attempt.apply(Event::Heard { part, answer, is_vote, is_remote });
+            // It is yet to be sent the code, which a backup may lack though it has later tries.
+            if has_declined && it.attempt.parts()[part].stage == Stage::Held {
+                self.note_late_refund(&message.ledger, number);
+            }
             if effects.ask_for_vote {
                 awaited.push(self.ask_for_vote(message, number, part));
             }

@@ -147,6 +147,11 @@ impl Escrow {
             if !self.is_ready(&link) {
                 has_failed = true;
                 for &(place, part) in &parts {
+                    // It may have been called committed, and no client waits for it.
+                    let InHand { number, attempt } = &round[place];
+                    if attempt.owner().is_some() && *number <= self.recovery.last_earlier() {
+                        continue;
+                    }
                     let failure = round[place].attempt.failure(part, &unavailable(&ledger), false);
                     round[place].attempt.apply(Event::Unsent(part, failure));
                 }

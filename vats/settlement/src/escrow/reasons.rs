@@ -16,7 +16,7 @@ use crate::{
     wire::{End, Grounds, NO_SEAL, Seal},
 };
 
-const REGAINED: &str = "the escrow was restored, and has only the code";
+const REGAINED: &str = "it was refunded, and a restore has lost the reason but for its code";
 const REPEAT: &str = "its ID has been refunded to a paying account";
 
 impl Try {

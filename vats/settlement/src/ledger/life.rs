@@ -253,8 +253,9 @@ impl Ledger {
                 self.end_hold_of(session, number, held, end, Some(tag))
             }
             (Some(Effect::Refund), None, Some(share)) => {
-                // An escrow that has lost the code cannot tell whether this very try had used up the key.
-                if self.was_refunded_before(&session.connection, number, &share) && seal.flatten().is_some() {
+                // This very try may have used up the key, if its record is pruned, or its escrow has lost the code.
+                let is_new = !is_pruned && seal.flatten().is_some();
+                if self.was_refunded_before(&session.connection, number, &share) && is_new {
                     self.tries.keep_grounds(name, &Grounds::Own(Cause::RefundedBefore));
                 }
                 self.keep_refund(session, number, share, Some(tag))

@@ -21,7 +21,7 @@ impl Said {
     fn hear(&mut self, escrow: usize, id: &str, status: Option<Status>) {
         let (key, now) = ((escrow, id.to_owned()), status.as_ref().map(|it| (it.outcome, it.code)));
         self.regained +=
-            usize::from(status.and_then(|it| it.reason).is_some_and(|it| it.contains("only the code")));
+            usize::from(status.and_then(|it| it.reason).is_some_and(|it| it.contains("but for its code")));
         match (self.statuses.get(&key), now) {
             (None, None | Some((Outcome::Pending, _))) => {}
             (Some((Outcome::Refunded, _)), Some((Outcome::Refunded, Some(Cause::Unknown)))) => {}
@@ -169,4 +169,48 @@ fn beside_the_payer<'w>(market: &Enrolled<'w>) -> Market<'w> {
     let escrow = market.world.deploy(market.banks[0], "escrow", escrow::run, ());
     market.enrol(escrow, None);
     Market { hub: market.banks[0], escrow, tellers: market.connect(escrow), ..market.market }
+}
+
+#[test]
+fn a_first_refund_is_no_repeat_though_its_ledger_has_pruned_its_decline() {
+    for id in ["plain", "dated"] {
+        let world = World::new();
+        let market = Enrolled::new(&world);
+        let id = if id == "dated" { crate::lines::dated(&world, 1) } else { id.to_owned() };
+        market.ledgers[0].keep_for(0).wait().unwrap();
+        world.cut(market.hub, market.banks[0]);
+        let settling = market.exchange(&id, &[(0, 1, -5000), (1, 9, 5000)]);
+        world.run();
+        world.heal();
+        while market.ledgers[0].are_unused(vec![(1, id.clone())]).wait() == Ok(vec![true]) {
+            world.step();
+        }
+        world.cut(market.hub, market.banks[0]);
+        world.advance(A_WHILE);
+        let end = market.ledgers[0].statement(None, None).wait().unwrap().next.unwrap();
+        while !market.ledgers[0].prune(&end).wait().unwrap().done {}
+        world.heal();
+        assert_eq!(settling.wait().unwrap().code, Some(Cause::NoAccount));
+    }
+}
+
+#[test]
+fn many_repeats_outlast_a_backup_that_had_some_of_them_open() {
+    for seed in seeds(0..12) {
+        let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new());
+        let market = Enrolled::new(&world);
+        let (spare, ids) = (market.spare(), Vec::from_iter((0..400).map(|it| it.to_string())));
+        ids.iter().for_each(|id| _ = spare.settle(id, 1));
+        world.run();
+        (seed % 2 == 0).then(|| world.cut(market.hub, market.home));
+        let repeats = Vec::from_iter(ids.iter().map(|id| market.settle(id, 1)));
+        (0..random.u8(..40)).for_each(|_| _ = world.step());
+        let backup = back_up(&world, &[market.hub]);
+        assert!(repeats.into_iter().all(|it| it.wait().unwrap().outcome == Outcome::Committed));
+        restore(&world, &backup);
+        world.heal();
+        world.advance(A_WHILE);
+        assert!(ids.iter().all(|id| market.outcome(id) == Some(Outcome::Committed)), "seed {seed}");
+        market.assert_nothing_frozen();
+    }
 }
