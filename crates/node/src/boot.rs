@@ -182,7 +182,7 @@ pub(crate) fn boot(
     let key = shared.members().lasting_secret;
     let replayed = standby.as_ref().map_or(0, |it| it.through).max(store.snapshot().position().index);
     let behind = store.last().index.saturating_sub(replayed);
-    let clock = MachineClock::of(shared)?;
+    let clock = [MachineClock::of(shared)?, MachineClock::while_alone(shared)?];
     let mut start_as = |start| {
         let (recovery, reader) = match standby.take().and_then(|standby| standby.finish(store)) {
             Some(replayed) => replayed,

@@ -293,7 +293,14 @@ async fn a_call_waits_while_no_thread_can_be_started() {
 
 /// The fault strikes the escrow's leader while a settlement is open. The other copies' clocks are off by so much.
 async fn commits_through(skew_s: i64, fault: impl AsyncFnOnce(&Bank, Slot)) {
-    let bank = bank_on(odd_network(3)).await;
+    // The escrow's first process begins as its only copy, as an operator's does.
+    let (network, mut copies) = (odd_network(3), None);
+    network.configure(0, |config| copies = config.copies.take()).unwrap();
+    network.start(0).unwrap();
+    network.ready(0).await.unwrap();
+    network.configure(0, |config| config.copies = copies).unwrap();
+    network.reload(0);
+    let bank = bank_on(network).await;
     bank.pay().await;
     let leader = whole(&bank, 0).await;
     let (own, remote): (Vec<_>, Vec<_>) = bank.network.slots().into_iter().partition(|slot| slot.kernel == 0);

@@ -10,7 +10,7 @@ use vatkeep_abi::Time;
 use vatkeep_kernel::{HeardTime, MachineTime, Recovery, Start};
 use vatkeep_store::{Age, Clocks, Dating};
 
-use crate::shared::Shared;
+use crate::shared::{Shared, lock};
 
 /// The monotonic clock, which every process shares from one start of the operating system to the next, unless a time
 /// namespace shifts it. Machines that were cloned with their memory have one boot ID and different clocks, so a clock is
@@ -20,8 +20,14 @@ pub(crate) struct MachineClock([u8; 16]);
 
 impl MachineClock {
     pub fn of(shared: &Shared) -> Result<Option<Self>> {
-        let last_move = crate::moving::last_move(&shared.dir)?;
-        Ok(Self::named(shared.config.copies.as_ref().map(|it| it.this), &last_move))
+        let copy = lock(&shared.copies).as_ref().map(|it| it.this);
+        Ok(Self::named(copy, &crate::moving::last_move(&shared.dir)?))
+    }
+
+    /// Its earlier name, if this process began as the only copy and has gained others.
+    pub fn while_alone(shared: &Shared) -> Result<Option<Self>> {
+        let has_grown = shared.config.copies.is_none() && lock(&shared.copies).is_some();
+        Ok(Self::named(None, &crate::moving::last_move(&shared.dir)?).filter(|_| has_grown))
     }
 
     fn named(copy: Option<u64>, last_move: &str) -> Option<Self> {
@@ -44,7 +50,7 @@ pub(super) fn date(
     recovery: Recovery,
     shared: &Shared,
     start: Start,
-    clock: Option<MachineClock>,
+    [clock, while_alone]: [Option<MachineClock>; 2],
     dating: Option<&(Dating, Instant)>,
 ) -> Recovery {
     let aged = || dating.map_or(Dating::UNKNOWN, |(it, at)| it.after_us(at.elapsed().as_micros() as u64));
@@ -56,11 +62,14 @@ pub(super) fn date(
         wall: Time(clocks.wall_ms),
         age_us: (least.least_us, most.most_us),
     };
+    let just_now = Age { least_us: 0, most_us: 0 };
+    let renamed = own.zip(while_alone).map(|(own, name)| (Clocks { name: name.0, ..own }, just_now));
+    let heard = least.clocks.into_iter().chain(renamed).zip(most.clocks.into_iter().chain(renamed));
     recovery
         .at(now, start)
         .on_machine(own.map(machine))
         .last_record_between(least.last_record.least_us, most.last_record.most_us)
-        .beside_machines(least.clocks.into_iter().zip(most.clocks).map(hear).collect())
+        .beside_machines(heard.map(hear).collect())
 }
 
 #[cfg(test)]
