@@ -5,4 +5,4 @@
 - **Fix:** An open offer from before a restore has the state `unknown`, which the worker gives as 503. So has a bank's own open order whose ID its ledger has ended. A verdict counts all the same, and a payer's bank answers one on a refunded payment with that refund.
 - **Tests:** `no_answer_about_a_payment_that_has_ended_says_less_unless_it_says_that_it_does_not_know`, which now has far deadlines too; `a_cores_own_code_comes_as_it_was_given_and_no_restore_makes_its_offer_pending_again`.
 - **Cost:** A new state, which Rust and Java libraries of 3ff6ef27 cannot decode, so their call fails though its verdicts count. An offer that was open at the backup is not shown as open again.
-- **What is left:** If the payer's bank has lost the refund too, it offers the payment again, and that is shown as a new offer until its ledger declines it.
+- **What is left:** If the payer's bank has lost the refund too, it offers the payment again, and that is shown as a new offer (E39). The payee's bank cannot tell it from one. The payer's could ask its ledger first, but that takes every order off the batch's path for 65 minutes after a restore, and was not built.

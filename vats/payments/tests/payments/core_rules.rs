@@ -460,3 +460,30 @@ fn no_loop_over_payments_with_details_passes_a_small_limit() {
     (0..2).for_each(|bank| cores.scheme.prune_bank(bank));
     assert_eq!([cores.look_up(0, "rent"), cores.look_up(1, "tax")], [[], []]);
 }
+
+#[test]
+#[should_panic = "the commit waits for the other bank"]
+fn known_issue_a_restored_bank_gives_no_whole_commit_while_the_other_bank_is_away() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let backups = cores.scheme.back_up(SOUTH);
+    assert_eq!((cores.pay(&cores.order("p", "Bo", 100)), cores.check()), ("committed".into(), 100));
+    world.crash(cores.scheme.kernels[0]);
+    cores.scheme.restore(&backups);
+    world.advance(3 * A_WHILE);
+    assert_eq!(whole_feed(cores.books[1].core).len(), 1, "the commit waits for the other bank");
+}
+
+#[test]
+#[should_panic = "it is open again"]
+fn known_issue_an_offer_whose_refund_both_banks_have_lost_is_open_again_if_it_is_repeated() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let backups = cores.scheme.back_up(NORTH | SOUTH);
+    let order = Order { deadline: Some(cores.scheme.in_an_hour()), ..cores.order("p", "Nobody", 100) };
+    assert_eq!((cores.pay(&order), cores.check()), ("refunded ac01".into(), 0));
+    cores.scheme.restore(&backups);
+    _ = cores.books[0].core.pay(&order);
+    world.advance(A_WHILE);
+    assert!(cores.look_up(1, "p").iter().all(|it| it.0 != State::Offered), "it is open again");
+}
