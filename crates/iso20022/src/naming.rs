@@ -70,6 +70,10 @@ impl<'a> Claims<'a> {
         }
     }
 
+    pub fn is_undated(&self) -> bool {
+        self.references.day.or(self.references.creation_day()).is_none()
+    }
+
     /// For a payment that is not found.
     pub fn unknown(&self) -> Refusal {
         let [first, last] = [self.days().start(), self.days().end()].map(|it| Day(*it).show());

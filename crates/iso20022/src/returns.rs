@@ -5,6 +5,7 @@
 //! facts never change, so no race or restore gives a message a second part. Whatever the bank answers, it is believed only once that
 //! part is seen to carry this message.
 
+use futures::future::try_join_all;
 use vatkeep_client::{
     Code,
     cores::{CorePayment, CoreReturns, Direction, State},
@@ -19,10 +20,14 @@ use crate::{
     naming::{Claims, lacks_message},
     refusal::{Refusal, Result, bank_code},
     transfer::{Carried, NOT_PROVIDED, Transfer},
+    values::Day,
 };
 
 /// Another message may take the next part first. After so many, the core is told to try again.
 const MOST_RACES: usize = 5;
+
+/// How much later a repeat's own date may be.
+const REPEAT_DAYS: u64 = 10;
 
 /// An offer comes no longer than this before its deadline.
 const LONGEST_MS: u64 = 65 * 60_000;
@@ -111,12 +116,39 @@ impl Worker {
             Some(first) if first.bank.is_empty() || first.state == State::Unknown => {
                 Err(Refusal::for_now("that payment is under way"))
             }
+            Some(first) if key.is_none() && claims.is_undated() => {
+                self.check_repeats_no_other(transfer, &claims, &first).await.map(|()| first)
+            }
             Some(first) => Ok(first),
             None if key.is_some() => Err(Refusal::unfit(
                 "NOOR",
                 "the bank has no payment with that key from that bank, or has pruned it",
             )),
             None => Err(claims.unknown()),
+        }
+    }
+
+    /// With no date it may have named another day's payment before: under an earlier header, or one that is pruned now.
+    async fn check_repeats_no_other(
+        &self,
+        transfer: &Transfer<'_>,
+        claims: &Claims<'_>,
+        first: &CorePayment,
+    ) -> Result<()> {
+        let days = claims.days().start().saturating_sub(REPEAT_DAYS)..=*claims.days().end();
+        let ids = days.flat_map(|day| claims.references.payment_ids(Day(day)));
+        let ids = Vec::from_iter(ids.filter(|id| *id != first.id));
+        let others = try_join_all(ids.iter().map(|id| self.core.returns(id))).await?;
+        let may_be_its = |part: &CorePayment| {
+            let carried = Carried::of(part.details.as_ref());
+            let own = carried.transfer(Kind::Return);
+            part.details.is_none()
+                || own.is_some_and(|it| identity(&it.references) == identity(&transfer.references))
+        };
+        let why = "it may repeat the return of another day's payment; give `OrgnlIntrBkSttlmDt` or the `key`";
+        match others.iter().flat_map(|it| &it.parts).any(may_be_its) {
+            true => Err(Refusal::new(409, "NARR", why)),
+            false => Ok(()),
         }
     }
 

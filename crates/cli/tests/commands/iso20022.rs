@@ -382,14 +382,16 @@ async fn a_return_that_gives_no_date_goes_by_its_own_and_not_by_the_day_on_which
     let mut shop = Workshop::new();
     let (_network, [north, south, _]) = banks(&mut shop).await;
     let today = jiff::Timestamp::now().strftime("%F").to_string();
-    for payment in [PAYMENT.to_owned(), PAYMENT.replace("2026-03-02", &today)] {
+    for day in ["2026-03-02", "2026-03-09", &today] {
+        let payment = PAYMENT.replace("2026-03-02", day);
         assert_eq!(tokio::join!(north.post(&payment), south.accept()).0, "200 ACSC");
     }
-    south.has(9000).await;
+    south.has(13500).await;
     assert_eq!(tokio::join!(south.post(RETURN), north.accept()).0, "200 ACSC");
     let undated = RETURN.replace("<OrgnlIntrBkSttlmDt>2026-03-02</OrgnlIntrBkSttlmDt>", "");
     assert_eq!(south.post(&undated).await, "409 AM05");
-    south.has(8500).await;
+    assert_eq!(south.post(&undated.replace("2026-03-03", "2026-03-10")).await, "409 NARR");
+    south.has(13000).await;
 }
 
 #[tokio::test]

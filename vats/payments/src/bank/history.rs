@@ -381,12 +381,20 @@ impl History {
 
     /// The IDs of the parts that have debited the account in return for this credit, and perhaps others.
     pub(super) fn ids_of_returns(&self, root: &str, credit: &Line, most: usize) -> Vec<String> {
+        self.ids_apart(root).chain(self.paged_returns(root, credit, most)).take(most).collect()
+    }
+
+    /// The same, of the parts with this number that return any payer's payment.
+    pub(super) fn ids_of_part(&self, stem: &str, number: u32, account: u64, most: usize) -> Vec<String> {
+        self.paged_parts(&format!("{stem}{number}"), account).chain(self.ids_apart(stem)).take(most).collect()
+    }
+
+    fn ids_apart(&self, root: &str) -> impl Iterator<Item = String> {
         let earlier = self.by_id.iter_from(&(root.to_owned(), 0, 0)).map(|(key, _)| key.0);
         let later = self.by_kind.iter_from(&((root.to_owned(), 0), 0, 0)).map(|(key, _)| key.0.0);
-        let is_its = |id: &String| id.starts_with(root);
+        let is_its = move |id: &String| id.starts_with(root);
         let apart = earlier.take_while(is_its).chain(later.take_while(is_its));
-        let apart = (!self.has_no_id_apart).then_some(apart).into_iter().flatten();
-        apart.chain(self.paged_returns(root, credit, most)).take(most).collect()
+        (!self.has_no_id_apart).then_some(apart).into_iter().flatten()
     }
 
     pub(super) fn is_from_0_6(&self, line: &Line) -> bool {

@@ -208,8 +208,9 @@ impl Bank {
             id[stem.len()..].strip_suffix(&ending).is_some_and(|whose| whose.len() == 16)
                 && root.as_ref().is_none_or(|root| !id.starts_with(root))
         };
-        let others = self.ids_sent(*account, &stem, most).into_iter().filter(is_others).take(MOST_ALIKE);
-        for id in others {
+        let paid = self.history.read(|it| it.ids_of_part(&stem, part.unwrap_or(1), *account, most));
+        let all = self.ids_sent(*account, &stem, most).into_iter().chain(paid);
+        for id in all.filter(is_others).take(MOST_ALIKE) {
             let why = format!("`{id}` returns one of several payments under that ID; give the `payer`");
             match self.state_of(&(*account, id)).payment().map(|it| it.outcome) {
                 Some(Outcome::Committed) => return Err(refusal(PAID_BEFORE, why)),

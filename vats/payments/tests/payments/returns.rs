@@ -153,14 +153,15 @@ fn no_repeat_says_that_nothing_was_returned_while_a_return_may_be_paid() {
 
 #[test]
 fn a_repeat_with_no_payer_returns_no_later_payment_under_that_id() {
-    for prunes in [false, true] {
+    for (prunes, is_restored) in [(false, false), (true, false), (false, true), (true, true)] {
         let world = World::new();
         let scheme = Scheme::new(&world);
         let south = scheme.banks[1];
         scheme.pay(0, "x", "bo@south", 100);
         world.advance(A_WHILE);
-        let between = world.now();
+        let (between, backups) = (world.now(), scheme.back_up(if is_restored { SOUTH } else { 0 }));
         assert_eq!(fate(south.return_payment(part(1, 0)).wait()), "committed");
+        scheme.restore(&backups);
         scheme.pay(2, "x", "bo@south", 100);
         while prunes && !south.prune(between).wait().unwrap() {}
         assert_eq!(fate(south.return_payment(part(1, 0)).wait()), "error: paid_before");

@@ -64,6 +64,12 @@ impl<'a> Seen<'a> {
         id.rfind('~').map(|last| &id[..=last])
     }
 
+    /// The same ID without the digest of whom it pays, which the returns to several payers share.
+    fn part(&self) -> Option<String> {
+        let (root, number) = self.id?.split_at(self.root()?.len());
+        Some(format!("{}{number}", root.get(..root.len().checked_sub(17)?)?))
+    }
+
     /// Whether its settlement had legs enough for a payer in another currency, whom no line shows.
     pub(super) fn is_wide(&self) -> bool {
         self.amount > 0 && self.legs >= Some(4)
@@ -133,7 +139,8 @@ impl History {
             let by_payer = by_id.zip(line.payer).filter(|_| line.amount > 0);
             let by_payer = by_payer.map(|(key, (ledger, payer))| key.and(payer, ledger));
             let by_root = line.root().map(|root| self.key_of_root(root, account));
-            let keys = [Some(self.shelf.key(ACCOUNT, account, "")), by_id, by_payer, by_root];
+            let by_part = line.part().map(|part| self.key_of_root(&part, account));
+            let keys = [Some(self.shelf.key(ACCOUNT, account, "")), by_id, by_payer, by_root, by_part];
             self.shelf.add(line.number, &[bytes], keys.into_iter().flatten());
         }
         self.shelf.close();
@@ -143,6 +150,15 @@ impl History {
 
     fn key_of_root(&self, root: &str, account: u64) -> Key {
         self.shelf.key(RETURN, account, root).direct_if(true)
+    }
+
+    /// As [`Self::ids_of_part`], of those on the shelf.
+    pub(super) fn paged_parts(&self, part: &str, account: u64) -> impl Iterator<Item = String> {
+        let id_of = move |row: &[u8]| {
+            let line = (Head::of(row).account == account).then(|| Seen::of(row))?;
+            line.id.filter(|_| line.part().as_deref() == Some(part)).map(str::to_owned)
+        };
+        self.shelf.find(self.key_of_root(part, account), 0, id_of)
     }
 
     /// As [`Self::ids_of_returns`], of those on the shelf.
