@@ -290,8 +290,14 @@ impl Bank {
     fn leave_others(&mut self, id: &str, own: Option<Promise<RequestState>>) -> bool {
         let Some(mut others) = self.presentings.remove(id) else { return false };
         let is_refusal = |it: &Error| it.code() == Some(Code::Threw) && is_lasting(it);
-        others.retain(|it| {
-            Some(*it) != own && !it.settled().is_some_and(|it| it.is_err_and(|it| is_refusal(&it)))
+        // One that its call has given up on is still on its way.
+        others.retain(|it| match it.settled() {
+            None => true,
+            Some(Ok(_)) => Some(*it) != own,
+            Some(Err(error)) => {
+                (!is_refusal(&error)).then(|| self.unanswered.insert(id, &()));
+                false
+            }
         });
         (!others.is_empty()).then(|| self.presentings.insert(id, &others)).is_some()
     }

@@ -135,7 +135,7 @@ impl Bank {
         let first = lines.first().ok_or_else(|| self.no_payment(terms))?;
         let has_one_payer = lines.iter().all(|it| it.payer == first.payer);
         if terms.payer.is_none() && !(has_one_payer && self.history.read(super::History::is_whole)) {
-            self.check_is_no_others(terms, root_for(id, first).filter(|_| has_one_payer))?;
+            self.check_is_no_others(terms, first, root_for(id, first).filter(|_| has_one_payer))?;
         }
         ensure!(has_one_payer, "several have paid under that ID; give the `payer`");
         let (Some(payer), Some(root)) = (&first.payer, root_for(id, first)) else {
@@ -200,6 +200,7 @@ impl Bank {
     fn check_is_no_others(
         &self,
         Return { payment, account, part, .. }: &Return,
+        credit: &super::Line,
         root: Option<String>,
     ) -> Result<()> {
         let (stem, ending, most) =
@@ -212,7 +213,13 @@ impl Bank {
         let all = self.ids_sent(*account, &stem, most).into_iter().chain(paid);
         for id in all.filter(is_others).take(MOST_ALIKE) {
             let why = format!("`{id}` returns one of several payments under that ID; give the `payer`");
-            match self.state_of(&(*account, id)).payment().map(|it| it.outcome) {
+            // Long IDs may share a stem.
+            let is_of_this_id = |it: &&Payment| {
+                let root =
+                    || root_for(payment, &super::Line { payer: Some(it.payee.clone()), ..credit.clone() });
+                payment.len() + 4 <= SHOWN_ID_BYTES || root().is_some_and(|root| it.id.starts_with(&root))
+            };
+            match self.state_of(&(*account, id)).payment().filter(is_of_this_id).map(|it| it.outcome) {
                 Some(Outcome::Committed) => return Err(refusal(PAID_BEFORE, why)),
                 Some(Outcome::Pending) => return Err(for_now("under_way", why)),
                 Some(Outcome::Refunded) => bail!("{why}"),

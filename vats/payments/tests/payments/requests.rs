@@ -265,3 +265,19 @@ fn a_repeat_that_is_refused_frees_no_id_while_the_first_is_on_its_way() {
         assert_eq!(asked[0] + asked[1], 1, "{moves}, {pause_ms}");
     }
 }
+
+#[test]
+fn a_payers_bank_that_lacks_the_alias_frees_no_id_while_an_old_hub_has_the_request() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    let south = scheme.banks[1];
+    let first = Request { payer: "al@north".into(), ..request("fee", 100, scheme.in_an_hour()) };
+    world.cut(scheme.centre.kernel, scheme.kernels[1]);
+    _ = south.request(&first);
+    world.advance(Duration::from_secs(2));
+    scheme.move_to_a_spare_hub();
+    assert_eq!(code(south.request(&first).wait().unwrap_err()), "later: under_way");
+    world.heal();
+    world.advance(Duration::from_secs(5));
+    assert_eq!(code(south.request(&first).wait().unwrap_err()), "error: no_alias");
+}

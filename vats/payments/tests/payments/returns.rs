@@ -172,6 +172,24 @@ fn a_repeat_with_no_payer_returns_no_later_payment_under_that_id() {
 }
 
 #[test]
+fn long_ids_that_begin_alike_are_each_returned_once_at_a_bank_that_has_pruned() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    scheme.pay(0, "early", "bo@south", 1);
+    scheme.prune_bank(1);
+    let ids = ["a", "b"].map(|it| "x".repeat(110) + it);
+    let give = |id: &String| {
+        fate(scheme.banks[1].return_payment(Return { payment: id.clone(), ..part(1, 0) }).wait())
+    };
+    for id in &ids {
+        scheme.pay(0, id, "bo@south", 100);
+        assert_eq!(give(id), "committed");
+    }
+    scheme.pay(2, &ids[0], "bo@south", 100);
+    assert_eq!(give(&ids[0]), "error: paid_before");
+}
+
+#[test]
 fn an_exchanged_payment_is_returned_only_to_a_payer_that_is_named() {
     let world = World::new();
     let scheme = Scheme::new(&world);
