@@ -6,3 +6,4 @@
 - **Fix:** The leader holds [a trial](../shown-to-be-quicker.md) while a figure could move the lead. A new preference clears a copy's record.
 - **Tests:** `at_any_pace_a_leader_that_alone_becomes_slow_…`, `a_slow_spell_that_has_ended_…` and `a_copy_that_was_slow_while_it_led_…`, in turns.rs.
 - **Cost:** During a trial, up to ten empty entries a second, and a report on every link at each tick. A report has one more byte.
+  An idle kernel makes no checkpoint, so trials add at most 500 entries between its records (`trials_of_a_preferred_copy_that_stays_slow_…`).

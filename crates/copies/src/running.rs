@@ -144,6 +144,8 @@ pub(crate) struct Running {
     race: racing::Race,
     /// What is left of one that this copy holds. See `trying`.
     trial_ticks: u64,
+    /// Those that trials have added since the kernel last wrote.
+    trial_entries: u64,
     traffic: pulsing::Traffic,
     idling: idling::Idling,
     calm: calm::Calm,
@@ -251,6 +253,7 @@ impl Running {
             health: Default::default(),
             race: Default::default(),
             trial_ticks: 0,
+            trial_entries: 0,
             traffic: Default::default(),
             idling: Default::default(),
             calm: Default::default(),

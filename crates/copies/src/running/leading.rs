@@ -62,6 +62,7 @@ impl Running {
             record
         }));
         self.timed.get_or_insert((first, context.now_us));
+        self.trial_entries = 0;
         (first..=self.node.raft.raft_log.last_index())
             .map(|index| tickets.issue(index, false))
             .reduce(u64::max)

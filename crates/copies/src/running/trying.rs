@@ -8,6 +8,8 @@ use crate::core::Context;
 
 /// A trial has an entry once none has come for so long.
 const GAP_TICKS: u64 = 2;
+/// But no more than this many in a row, since only a kernel's records lead to a checkpoint.
+const MOST_ENTRIES: u64 = 500;
 /// It outlasts its cause by so long, since a slow disk has a quick sync now and then.
 const LINGER_TICKS: u64 = 10;
 
@@ -25,7 +27,13 @@ impl Running {
         if is_held != was_held {
             self.report_to_all(context);
         }
-        if is_held && self.unsynced.is_empty() && context.tick >= self.idling.stirred_at_tick + GAP_TICKS {
+        let has_room = self.trial_entries < MOST_ENTRIES;
+        if is_held
+            && has_room
+            && self.unsynced.is_empty()
+            && context.tick >= self.idling.stirred_at_tick + GAP_TICKS
+        {
+            self.trial_entries += 1;
             self.probe();
         }
     }

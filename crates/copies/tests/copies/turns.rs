@@ -206,7 +206,7 @@ fn at_any_pace_a_leader_that_alone_becomes_slow_goes_within_seconds_and_one_of_t
         run_at_pace(&mut world, gap_ms, 5000 + 12 * seed);
         let (leader, term) = (world.leader(), world.status(1).term);
         (1..=3).filter(|&copy| copy == leader || !is_alone).for_each(|copy| slow(&mut world, copy));
-        run_at_pace(&mut world, gap_ms, if is_alone { 3500 + 2 * gap_ms } else { 20_000 });
+        run_at_pace(&mut world, gap_ms, if is_alone { 3000 + 2 * gap_ms } else { 20_000 });
         assert_eq!(world.status(leader).term, term + u64::from(is_alone), "{:?}", world.notes);
     });
 }
@@ -225,6 +225,21 @@ fn a_slow_spell_that_has_ended_moves_no_lead_and_keeps_out_no_preferred_copy_tho
         world.core(preferred).set_preferred(true);
         assert!(world.run_until("it led", |world| world.leader() == preferred) < 35_000);
     });
+}
+
+#[test]
+fn trials_of_a_preferred_copy_that_stays_slow_stop_adding_to_an_idle_kernels_log() {
+    let mut world = World::with_seed(1);
+    let (leader, [preferred, _]) = (world.leader(), world.followers());
+    SLOWINGS[0](&mut world, preferred);
+    world.run_ms(5000);
+    world.reading = false;
+    world.core(preferred).set_preferred(true);
+    let indexes = [0, 900_000, 100_000].map(|ms| {
+        world.run_ms(ms);
+        world.status(leader).last_index
+    });
+    assert!(indexes[0] < indexes[1] && indexes[1] == indexes[2], "{indexes:?}");
 }
 
 #[test]
