@@ -33,20 +33,23 @@ async fn beside_a_dead_machine_two_copies_crash_and_the_third_is_resumed_from_a_
     }
     config.save(&future.0.join("kernel.toml")).unwrap();
     let running = shop.start(&future);
-    for slot in [dead, lagging, holder] {
+    for slot in [dead, holder] {
         network.route(slot, resumed, copies);
         network.start(slot).unwrap();
     }
     for slot in [dead, holder] {
-        world.at(slot).until("status", ALL_SOUND).await;
+        world.at(slot).until("status", "waiting to hear from [3]").await;
     }
-    network.kill(lagging);
+    future.until("status", "waiting to hear from [3]").await;
+    future.ok("copies force-join --yes").await;
+    for slot in [dead, holder] {
+        network.admin(slot).node(NodeCommand::JoinWithoutTheOthers).await.unwrap();
+    }
     world.settle("second", 7).await;
 
     drop(running);
     [dead, holder].into_iter().for_each(|slot| network.kill(slot));
     network.resume(resumed);
-    network.route(lagging, resumed, network.addresses(resumed).copies);
     network.start(lagging).unwrap();
     world.at(lagging).until("status", "waiting to hear from [1, 4]").await;
     network.route(holder, resumed, network.addresses(resumed).copies);
