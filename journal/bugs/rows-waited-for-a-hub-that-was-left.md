@@ -5,4 +5,4 @@
 - **Fix:** A pending row that only its roll has sent counts with that address, as a paid row does.
 - **Test:** `a_payrolls_rows_to_one_account_number_wait_for_the_hub_that_was_left_only_if_a_name_has_moved`, in `hubs.rs`.
 - **Cost:** A map entry for each row that leaves its roll unpaid.
-- **What is left:** A row that `pay_row` has sent, or one from before a restore, still holds up its namesakes until its hub answers or it is cancelled.
+- **What is left:** A row that `pay_row` has sent, or one from before a restore, still holds up its namesakes until its hub answers or it is cancelled (W66).

@@ -479,3 +479,24 @@ fn no_order_is_refused_that_an_earlier_vat_has_left_at_another_hub() {
         assert_eq!((&shown()[..], scheme.balances()[0]), end);
     }
 }
+
+#[test]
+#[should_panic = "it waits for the other row"]
+fn known_issue_a_row_that_pay_row_left_at_a_hub_holds_up_its_namesake_until_it_is_cancelled() {
+    let world = World::new();
+    let mut scheme = Scheme::new(&world);
+    let north = scheme.banks[0];
+    let row = |id: &str, to| Order { may_wait: true, ..order_to(&format!("march/{id:0>16}"), to, 1, 5) };
+    assert_eq!(
+        fate(north.pay_row(Order { to: order_to("", "south", 2, 5).to, ..row("c", "") }, None).wait()),
+        "committed"
+    );
+    world.cut(scheme.centre.kernel, scheme.kernels[0]);
+    _ = north.pay_row(row("a", "south"), None);
+    world.advance(Duration::from_secs(2));
+    scheme.move_to_a_spare_hub();
+    let first = fate(north.pay_row(row("b", "west"), None).wait());
+    assert_eq!(fate(north.cancel(1, row("a", "south").id).wait()), "refunded cancelled");
+    assert_eq!(fate(north.pay_row(row("b", "west"), None).wait()), "committed");
+    assert!(first != "later: under_way", "it waits for the other row");
+}

@@ -313,3 +313,16 @@ fn a_bank_that_has_only_their_lines_knows_every_part() {
         );
     }
 }
+
+#[test]
+#[should_panic = "the repeat has returned another payment"]
+fn known_issue_a_repeat_with_no_payer_returns_a_later_payment_once_its_first_return_is_pruned() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    for payer in [0, 2] {
+        scheme.pay(payer, "x", "bo@south", 100);
+        _ = scheme.banks[1].return_payment(part(1, 0)).wait();
+        scheme.prune_bank(1);
+    }
+    assert_eq!(scheme.balances(), [1000, 1100, 900], "the repeat has returned another payment");
+}
