@@ -91,8 +91,10 @@ pub const KNOWN: [Known; 7] = [
         covers: |found| {
             let id = &found.parent()["id"];
             let first = || found.earlier(true).find_map(|seen| code_of(id, &seen.value));
+            let is_restored = || found.earlier(true).any(|seen| seen.what.ends_with(" is restored"));
             found.field() == "code"
                 && *found.old == "refunded_before"
+                && is_restored()
                 && (*found.new == "unknown" || first() == Some(found.new))
         },
     },

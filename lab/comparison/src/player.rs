@@ -118,7 +118,11 @@ impl Player<'_> {
     }
 
     /// As the changelog says, vats that a backup takes back to 0.7.0 are upgraded again.
-    fn restore(&self, kernel: Kernel) {
+    fn restore(&mut self, kernel: Kernel) {
+        for vat in [Vat::Escrow, Vat::Spare].into_iter().filter(|it| self.network.kernel(*it) == kernel) {
+            self.seen
+                .push(Seen { what: format!("story {}: {vat:?} is restored", self.story), value: Json::Null });
+        }
         let (backup, upgraded_then) = &self.backups[&kernel];
         self.network.world.restore(kernel, backup);
         for &vat in &self.upgrades[*upgraded_then..self.upgraded] {
