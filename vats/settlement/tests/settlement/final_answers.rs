@@ -173,7 +173,7 @@ fn beside_the_payer<'w>(market: &Enrolled<'w>) -> Market<'w> {
 
 #[test]
 fn a_first_refund_is_no_repeat_though_its_ledger_has_pruned_its_decline() {
-    for id in ["plain", "dated"] {
+    for (id, steps) in ["plain", "dated"].into_iter().flat_map(|id| (0..30).map(move |steps| (id, steps))) {
         let world = World::new();
         let market = Enrolled::new(&world);
         let id = if id == "dated" { crate::lines::dated(&world, 1) } else { id.to_owned() };
@@ -182,15 +182,13 @@ fn a_first_refund_is_no_repeat_though_its_ledger_has_pruned_its_decline() {
         let settling = market.exchange(&id, &[(0, 1, -5000), (1, 9, 5000)]);
         world.run();
         world.heal();
-        while market.ledgers[0].are_unused(vec![(1, id.clone())]).wait() == Ok(vec![true]) {
-            world.step();
-        }
+        (0..steps).for_each(|_| _ = world.step());
         world.cut(market.hub, market.banks[0]);
         world.advance(A_WHILE);
         let end = market.ledgers[0].statement(None, None).wait().unwrap().next.unwrap();
         while !market.ledgers[0].prune(&end).wait().unwrap().done {}
         world.heal();
-        assert_eq!(settling.wait().unwrap().code, Some(Cause::NoAccount));
+        assert_eq!(settling.wait().unwrap().code, Some(Cause::NoAccount), "{id}, after {steps} steps");
     }
 }
 
@@ -204,8 +202,9 @@ fn many_repeats_outlast_a_backup_that_had_some_of_them_open() {
         world.run();
         (seed % 2 == 0).then(|| world.cut(market.hub, market.home));
         let repeats = Vec::from_iter(ids.iter().map(|id| market.settle(id, 1)));
-        (0..random.u8(..40)).for_each(|_| _ = world.step());
-        let backup = back_up(&world, &[market.hub]);
+        let mut backups =
+            Vec::from_iter(std::iter::from_fn(|| world.step().then(|| back_up(&world, &[market.hub]))));
+        let backup = backups.swap_remove(random.usize(..backups.len()));
         assert!(repeats.into_iter().all(|it| it.wait().unwrap().outcome == Outcome::Committed));
         restore(&world, &backup);
         world.heal();
