@@ -48,7 +48,7 @@ fn doubt_ms_after(world: &mut World, vat: Vat, fault: impl FnOnce(&mut World)) -
 #[test]
 fn a_restart_of_all_copies_is_measured_whichever_leads_next() {
     let mut moves = 0;
-    for (seed, skew_ms) in (0..40).flat_map(|seed| [(seed, 400), (seed, HOUR_MS)]) {
+    for (seed, skew_ms) in (0..60).flat_map(|seed| [(seed, 400), (seed, HOUR_MS)]) {
         let mut random = fastrand::Rng::with_seed(seed);
         let (mut world, [a, _]) = World::with_setup(seed, Setup { copies: 3, ..Setup::default() });
         let mut machines = Vec::from_iter(world.copies_of(a.kernel));
@@ -89,4 +89,16 @@ fn an_outage_is_not_hidden_by_a_leader_whose_clocks_stood_still_whoever_restarts
             world.start(a.kernel);
         });
     }
+}
+
+#[test]
+#[should_panic(expected = " ms, of ")]
+fn known_issue_an_outage_is_hidden_if_the_clocks_of_every_copy_stood_still() {
+    let (mut world, [a, _]) = World::with_setup(1, Setup::default());
+    doubt_ms_after(&mut world, a, |world| {
+        let machine = world.machine_of(a.kernel);
+        world.kill_machine(machine);
+        world.freeze_clocks_for_ms(machine, 12_000);
+        world.start(a.kernel);
+    });
 }
