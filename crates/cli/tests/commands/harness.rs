@@ -235,10 +235,9 @@ impl World {
                 status == committed(id)
             }
             Err(error) => {
-                assert!(
-                    ["has yet to recover", "may be repeated"].iter().any(|it| error.message.contains(it)),
-                    "{error}"
-                );
+                let for_now =
+                    ["has yet to recover", "has yet to hear how this settlement ended", "may be repeated"];
+                assert!(for_now.iter().any(|it| error.message.contains(it)), "{error}");
                 false
             }
         };
