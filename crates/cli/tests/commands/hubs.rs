@@ -273,6 +273,17 @@ async fn apply_makes_the_files_mandate_though_the_one_that_it_had_made_before_is
 }
 
 #[tokio::test]
+#[should_panic = "it has revoked the old one"]
+async fn known_issue_apply_revokes_a_renamed_mandate_though_the_hub_refuses_the_new_one() {
+    let scheme = Scheme::new().await;
+    let (north, text) = (scheme.at(BANKS[0]), file(&[(3, 1), (4, 2), (5, 1)]));
+    north.put("network.toml", text.replacen("currency", "mandate = 'scheme'\nname = 'other'\ncurrency", 1));
+    let ran = north.run("apply network.toml --yes").await;
+    assert_eq!(ran.code, Some(3), "{ran:#?}");
+    assert_eq!(scheme.pay(BANKS[0], "x", BANKS[1]).await[0], "committed", "it has revoked the old one");
+}
+
+#[tokio::test]
 async fn apply_names_a_bank_that_a_forgotten_file_gave_a_restored_hub_which_admits_members() {
     let scheme = Scheme::new().await;
     let (hub, banks) = (scheme.at(HUBS[0]), [(3, 1), (4, 2), (5, 1)]);
