@@ -152,8 +152,9 @@ impl Part<'_> {
 
         let client = &self.client.clone();
         let expel = async |name: &String| {
-            client.call::<()>(hub, "expel", &(name,)).await?;
-            client.call::<IgnoredAny>(escrow, "disconnect", &(name,)).await.map(drop)
+            // It fails while another hub is away, though it has taken effect here.
+            let expelled = client.call::<()>(hub, "expel", &(name,)).await;
+            expelled.and(client.call::<IgnoredAny>(escrow, "disconnect", &(name,)).await.map(drop))
         };
         let (expelled, failure) = self.change_all("Expelled", &leaving, |it| it, expel).await;
         for name in expelled {

@@ -8,7 +8,10 @@
 
 use vatkeep_sdk::{granted, member, prelude::*};
 
-use super::{Hub, Note, Window, lists};
+use super::{
+    Hub, Note, Window, lists,
+    scheme::{PeerCalls, peer},
+};
 use crate::{
     PATIENCE,
     bank::{self, Counter, CounterCalls},
@@ -200,6 +203,11 @@ impl Hub {
     pub(super) fn is_open_to(&self, name: &str, bank: &str) -> bool {
         let is_new = !self.banks.contains(name) && !self.names.contains(bank);
         self.admits_members && is_new && !self.has_expelled(name, bank)
+    }
+
+    /// Whether its own operator has given out this name.
+    pub(super) fn has_chosen(&self, name: &str) -> bool {
+        self.banks.contains(name) && !self.seats.enlisted.contains(name)
     }
 
     /// The name that a bank has, or had last.
@@ -491,14 +499,34 @@ pub(super) async fn admit(hub: Ref<Hub>, name: &String, bank: &str) -> Result<()
     change(hub, history, &Note::Member(name.clone(), Some(bank.to_owned()))).await
 }
 
+fn bank_of_member(name: &str) -> Option<String> {
+    member(name).map(|it| format!("{}/bank", it.id))
+}
+
+/// No hub admits for the asking what another has expelled, whichever came first.
 pub(super) async fn expel(hub: Ref<Hub>, name: &str) -> Result<()> {
     check_text("a member's name", name, MAX_NAME_BYTES)?;
-    change(
-        hub,
-        incarnation(),
-        &Note::Expelled(name.to_owned(), member(name).map(|it| format!("{}/bank", it.id))),
-    )
-    .await
+    change(hub, incarnation(), &Note::Expelled(name.to_owned(), bank_of_member(name))).await?;
+    let others = hub.read(|hub| if hub.admits_members { hub.peers() } else { Vec::new() });
+    let told = Vec::from_iter(others.iter().map(|it| peer(it).with_expiry(PATIENCE).dismiss(name)));
+    _ = timeout(PATIENCE, join_all(&told)).await;
+    // A hub that has yet to be upgraded heeds only its own operator.
+    let has_heard = |it: &Promise<()>| {
+        it.settled().is_some_and(|it| it.err().is_none_or(|it| it.code() == Some(Code::NoSuchMethod)))
+    };
+    match others.iter().zip(&told).find(|it| !has_heard(it.1)) {
+        Some((other, _)) => Err(for_now(
+            "unavailable",
+            format_args!("`{name}` is expelled here, but the hub {other} has yet to hear that"),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Another hub has expelled it.
+pub(super) async fn dismiss(hub: Ref<Hub>, name: &str) -> Result<()> {
+    check_text("a member's name", name, MAX_NAME_BYTES)?;
+    change(hub, incarnation(), &Note::Dismissed(name.to_owned(), bank_of_member(name))).await
 }
 
 /// No transfer of a bank that has lost its name begins after this has returned.

@@ -112,6 +112,8 @@ pub(crate) enum Note {
     Expelled(String, Option<String>),
     /// A member's bank has asked for its name. That counts only if nothing earlier in the log forbids it.
     Enlisted(String, String),
+    /// As `Expelled`, by another hub. That does not count against what this one's operator has admitted.
+    Dismissed(String, Option<String>),
 }
 
 impl Companion for Hub {
@@ -131,7 +133,8 @@ impl Companion for Hub {
     fn take_note(&mut self, _: Ref<Self>, note: Note) {
         match note {
             Note::Member(name, bank) => self.set_member(&name, bank.as_ref()),
-            Note::Expelled(name, members_bank) => {
+            Note::Dismissed(name, _) if self.has_chosen(&name) => {}
+            Note::Expelled(name, members_bank) | Note::Dismissed(name, members_bank) => {
                 members_bank.filter(|_| !self.banks.contains(&name)).inspect(|bank| self.bar(bank));
                 self.set_member(&name, None);
             }

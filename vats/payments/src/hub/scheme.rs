@@ -370,6 +370,10 @@ impl Peer {
         Ok(members::admissions(called_by_peer(this).await?, &[(name, bank)]).await?.remove(0))
     }
 
+    pub async fn dismiss(this: Ref<Self>, name: String) -> Result<()> {
+        members::dismiss(called_by_peer(this).await?, &name).await
+    }
+
     /// The address of each name's ledger.
     pub async fn homes(this: Ref<Self>, names: Vec<String>) -> Result<Vec<Option<String>>> {
         Ok(members::homes(called_by_peer(this).await?, &names)

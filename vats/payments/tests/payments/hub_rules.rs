@@ -212,6 +212,54 @@ fn a_bank_that_any_hub_has_expelled_is_admitted_by_none_for_the_asking() {
 }
 
 #[test]
+fn once_any_hub_has_expelled_a_bank_it_pays_only_where_an_operator_has_admitted_it() {
+    let (mut stopped, mut paid) = (0, 0);
+    for seed in 0..24 {
+        let (world, mut random) = (World::new(), fastrand::Rng::with_seed(seed));
+        let open = Open::new(&world);
+        open.centres.iter().for_each(|it| it.2.admit_members(true).wait().unwrap());
+        let backups = open.centres.map(|it| world.backup(it.0));
+        open.enlist(3, 0).and(open.enlist(3, 1)).unwrap();
+        let (mut is_chosen, mut is_expelled) = ([[false; 2]; 3], [false; 3]);
+        for step in 0..40 {
+            let (place, member) = (random.usize(..2), random.usize(..3));
+            let ((kernel, _, hub), name) = (open.centres[place], KERNEL_NAMES[member]);
+            match random.usize(..12) {
+                0..3 => _ = open.enlist(member, place),
+                3 => is_chosen[member][place] = open.admit(place, name, member).is_ok(),
+                4 | 5 => {
+                    if random.bool() {
+                        world.cut(open.centres[0].0, open.centres[1].0);
+                        assert_eq!(hub.expel(name).wait().map_err(code), Err("later: unavailable".into()));
+                        world.heal();
+                    }
+                    hub.expel(name).wait().unwrap();
+                    (is_chosen[member][place], is_expelled[member]) = (false, true);
+                }
+                6 => {
+                    world.restore(kernel, &backups[place]);
+                    world.advance(A_WHILE);
+                }
+                _ => {
+                    let (bank, is_let_in) = (open.members[member].2, open.enlist(member, place).is_ok());
+                    bank.join(&open.hubs()[place]).wait().unwrap();
+                    let order = order_to(&format!("p{step}"), KERNEL_NAMES[3], 2, 1);
+                    let has_paid = fate(bank.pay(order).wait()) == "committed";
+                    if is_chosen[member][place] || !is_expelled[member] {
+                        assert!(is_let_in && has_paid, "seed {seed}, step {step}");
+                        paid += 1;
+                    } else {
+                        assert!(!is_let_in && !has_paid, "seed {seed}, step {step}");
+                        stopped += 1;
+                    }
+                }
+            }
+        }
+    }
+    assert!(stopped > 50 && paid > 50, "{stopped} and {paid}");
+}
+
+#[test]
 fn an_upgraded_hub_stops_wrong_pairs_and_knows_a_renamed_banks_windows() {
     let world = crate::left_by_0_6::sandboxed();
     let (open, [kernel]) = (Open::new(&world), world.kernels());

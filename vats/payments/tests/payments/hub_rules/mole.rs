@@ -131,6 +131,7 @@ impl Mole {
                     27 => peer.call("payments", (number, name, None::<u64>, 10)),
                     28 => peer.call("payments_at", (number, member, None::<u64>, 10)),
                     29 => peer.call("prune", (number,)),
+                    30 if random.bool() => peer.call("dismiss", (name,)),
                     30 => peer.call("admission", (name, own)),
                     _ => peer.call("homes", (vec![name],)),
                 };
