@@ -111,7 +111,7 @@ impl VatStep<'_> {
     fn set_apart(&mut self, batch: PromiseId, places: u128) -> u128 {
         let Some((taken, keys, since_s)) = self.take_items(batch, places) else { return 0 };
         for place in set_bits(taken) {
-            let report = keys[place].clone().map(Report::Client);
+            let report = Some(Report::of_client(keys[place].clone()));
             self.graph.create_promise(item(batch, place), Decider::Queued, report, since_s);
         }
         taken

@@ -10,7 +10,7 @@ use super::VatStep;
 use crate::{
     graph::Way,
     mail::ToClients,
-    state::{Call, Consequence, Decider, Message, Outcome, PromiseId},
+    state::{Call, Consequence, Decider, Message, Outcome, PromiseId, Report},
 };
 
 impl VatStep<'_> {
@@ -46,7 +46,7 @@ impl VatStep<'_> {
     /// The call that is being taken in is more than a read.
     pub(crate) fn store_result(&mut self) {
         if let Some(result) = self.agenda.unstored_result.take() {
-            self.create_promise(result, Decider::Queued, None);
+            self.create_promise(result, Decider::Queued, Some(Report::of_client(None)));
         }
     }
 

@@ -100,11 +100,7 @@ impl VatStep<'_> {
         if !self.predates_incarnation(result) {
             return None;
         }
-        let is_clients = match self.graph.pending(result)?.report.as_deref() {
-            // The empty key is the kernel's own.
-            Some(Report::Client((_, key))) => !key.is_empty(),
-            report => matches!(report, Some(Report::Batch { .. })),
-        };
+        let is_clients = self.graph.pending(result)?.report.as_deref().is_some_and(Report::is_clients);
         let is_in_doubt = match is_clients {
             true => !self.routines.is_repeatable(self.vats[vat].row.root, &call.method),
             false => self.is_earlier_peers_call(result),

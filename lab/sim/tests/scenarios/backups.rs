@@ -186,6 +186,33 @@ fn known_issue_a_call_between_vats_of_one_kernel_runs_again_in_a_new_incarnation
     assert!(after <= before, "{} calls ran again", after - before);
 }
 
+/// No call is queued in this backup, so to fail those would not help.
+#[test]
+#[should_panic = "it was sent again"]
+fn known_issue_a_call_that_was_suspended_in_a_backup_sends_by_name_again() {
+    let (mut world, [a, b]) = World::of(1);
+    let (desk, gate) = (grants::grant_new(&mut world, b), open(&mut world, a, Some(DAY_S)));
+    let pay = world.script(move |vat| {
+        let desk = vat.granted(b, "desk", desk);
+        vat.notify(desk, "pay", &[], Task::Nothing);
+        Finish::DONE
+    });
+    let wait = world.script(move |vat| Finish::wait_for(&[vat.get(gate)], pay));
+    world.crank(a, move |vat| _ = vat.notify(vat.root, "await", &[], wait));
+    world.run_until_quiet();
+    let backup = world.back_up(a.kernel).unwrap();
+    fulfil(&mut world, a, gate, None);
+    world.run_until_settled();
+    assert_eq!(world.deliveries(desk), ["pay"]);
+
+    world.restore(a.kernel, &backup, Restore::NewIncarnation);
+    world.start(a.kernel);
+    fulfil(&mut world, a, gate, None);
+    world.run_until_settled();
+
+    assert_eq!(world.deliveries(desk), ["pay"], "it was sent again");
+}
+
 #[test]
 fn a_clients_call_does_not_run_again_in_a_new_incarnation() {
     let (mut world, [a]) = World::of(1);

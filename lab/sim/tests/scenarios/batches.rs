@@ -4,7 +4,10 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use vatkeep_abi::{Code, Effect};
 use vatkeep_kernel::{ClientOutcome, ClientValue, Refusal, Reply, Request, StreamId};
-use vatkeep_sim::till::{self, Answer, Then};
+use vatkeep_sim::{
+    Restore,
+    till::{self, Answer, Then},
+};
 use vatkeep_wire::Token;
 
 use crate::{Limits, Setup, Task, Vat, World};
@@ -196,5 +199,47 @@ fn the_items_of_a_queued_batch_did_not_run_if_their_vat_is_ended() {
     for number in calls {
         let error = outcome(till.look_up(number)).unwrap_err();
         assert_eq!((error.code, error.effect), (Code::VatTerminated, Effect::DidNotRun));
+    }
+}
+
+/// Calls, joined or alone and with a key or none, wait at a vat in a backup. Returns how many there were, and how many then ran.
+fn restore_waiting_calls(seed: u64, restore: Restore) -> [u32; 2] {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut till = Till::new(seed, Setup { cold_percent: seed % 2 * 30, ..Setup::default() });
+    let (kernel, mut requests) = (till.vat.kernel, Vec::new());
+    till.world.set_sick(kernel, true);
+    for _ in 0..rng.u32(1..6) {
+        for _ in 0..[1, 2, 9][rng.usize(..3)] {
+            let number = 1000 + requests.len() as u32;
+            let arguments = [Then::Answer, Then::Alone][rng.usize(..2)].arguments(number);
+            let request = call(till.url, till::TAKE, arguments, &[], rng.bool().then_some(number));
+            requests.push(till.world.submit(kernel, request, |_, reply, _| panic!("{reply:?} came early")));
+        }
+        till.world.run_for_ms(200);
+    }
+    // That also writes their records, for which no one waits.
+    till.ask(Request::Pin(till.url));
+    requests.iter().for_each(|id| till.world.hang_up(*id));
+    let backup = till.world.back_up(kernel).unwrap();
+
+    till.world.restore(kernel, &backup, restore);
+    till.world.set_sick(kernel, false);
+    till.world.start(kernel);
+    let last = till.send(0, Then::Answer);
+    till.world.run_for_ms(5000);
+    assert_eq!(till.world.status(kernel).unwrap().rows.open_promises, 0);
+    [requests.len() as u32, till.answer(last).turn - till.answer(0).turn - 1]
+}
+
+#[test]
+fn no_clients_call_that_waited_in_a_backup_runs_in_a_new_incarnation_and_each_does_after_a_move() {
+    for seed in 0..40 {
+        let [waited, ran] = restore_waiting_calls(seed, Restore::Copied);
+        assert_eq!(ran, waited, "seed {seed}");
+        assert_eq!(
+            restore_waiting_calls(seed, Restore::NewIncarnation)[1],
+            0,
+            "seed {seed}: calls ran again"
+        );
     }
 }

@@ -226,3 +226,20 @@ pub(crate) enum Report {
         open: u128,
     },
 }
+
+impl Report {
+    /// That of a client's call. With no key it goes to no one, and only tells the call from a vat's, in a form that 0.7 reads.
+    pub fn of_client(key: Option<OutcomeKey>) -> Self {
+        key.map_or(Self::Returned { reply: ReplyTo::Nobody, method: String::new() }, Self::Client)
+    }
+
+    /// Whether a call that has yet to run is a client's, or a batch of those.
+    pub fn is_clients(&self) -> bool {
+        match self {
+            // The empty key is the kernel's own.
+            Self::Client((_, key)) => !key.is_empty(),
+            Self::Returned { reply: ReplyTo::Nobody, .. } | Self::Batch { .. } => true,
+            Self::Returned { .. } | Self::Sender { .. } => false,
+        }
+    }
+}
