@@ -101,14 +101,25 @@ impl Join {
         let mut used =
             BTreeSet::from_iter(network::mandates_of(client, ledger, hubs).await?.into_iter().map(|it| it.1));
         // What a member may pay in for the asking is no hub's mandate.
-        used.retain(|name| !name.starts_with("member:"));
+        let may_debit = |it: &&Value| it["terms"]["debit"] != json!([]);
+        used.retain(|name| {
+            mandates.iter().filter(may_debit).any(|it| it["name"] == *name) || !name.starts_with("member:")
+        });
         ensure!(
             used.len() < 2,
             "these hubs have different mandates, so one limit cannot cover them: {used:?}"
         );
         let mandate = used.first().map_or(MANDATE, String::as_str);
+        let present = mandates.iter().find(|it| it["name"] == mandate).cloned();
+        // The ledger does not say whose a revoked one was.
+        let revoked = mandates.iter().filter(may_debit).filter(|it| it["revoked"] == true);
+        let revoked = Vec::from_iter(revoked.map(|it| it["name"].to_string())).join(", ");
+        if !revoked.is_empty() && present.as_ref().is_none_or(|it| it["revoked"] == true) {
+            self.consent.ask(printable(&format!(
+                "Mandates that have been revoked: {revoked}. The hubs get `{mandate}` all the same, with a position of its own."
+            )))?;
+        }
         // Only the limit changes in one that is there.
-        let present = mandates.into_iter().find(|it| it["name"] == mandate);
         let mut terms = present.map_or_else(|| network::terms(limit), |mut it| it["terms"].take());
         terms["limit"] = json!(limit);
         client.call::<Ref>(ledger, "mandate", &(mandate, terms)).await?;

@@ -90,11 +90,11 @@ impl Part<'_> {
         };
         let (client, hubs, own) = (&self.client.clone(), &file.hub_kernels(), file.hub_of(entry));
         let seat = Seat { client, ledger, bank, mandate: entry.mandate(), hubs };
-        self.confine_mandate(&seat).await?;
-        let users = seat.users().await?;
-        if !self.may_reconnect(&seat, &users).await? {
+        if !self.may_reconnect(&seat).await? {
             return Ok(());
         }
+        self.confine_mandate(&seat).await?;
+        let users = seat.users().await?;
         // The others may be dead, so they hold up no move.
         if self.enlist(&seat, entry, &[own], &users, false).await? {
             self.send_through(&seat, own).await?;
@@ -103,8 +103,9 @@ impl Part<'_> {
         self.enlist(&seat, entry, &others, &users, true).await.map(drop)
     }
 
-    /// To enlist anew at a hub that has had the bank undoes whatever took the file's mandate from it.
-    async fn may_reconnect(&mut self, seat: &Seat<'_>, users: &[String]) -> Result<bool> {
+    /// To share the mandate with a hub that has had the bank undoes whatever took that from it.
+    async fn may_reconnect(&mut self, seat: &Seat<'_>) -> Result<bool> {
+        let users = seat.users().await?;
         let (used, mut agrees) = (mandates_of(seat.client, seat.ledger, seat.hubs).await?, true);
         for hub in seat.hubs.iter().filter(|hub| !users.contains(&format!("{hub}/escrow"))) {
             let change = match used.iter().find(|it| it.0 == *hub) {

@@ -96,6 +96,21 @@ impl<'a> Part<'a> {
         Ok(true)
     }
 
+    /// A ledger knows a mandate by its name, so a call would also replace the terms of one that no file has made.
+    pub async fn may_replace(&mut self, reference: &Reference, source: &Source<'_>) -> Result<bool> {
+        let Reference { name, vat, method, .. } = reference;
+        let is_named = |it: &given::Call| it.has_method_of(reference) && it.args[0] == source.args[0];
+        let is_mandate = method.as_deref() == Some("mandate") && self.wanted.vats[vat].is_shipped();
+        if !is_mandate || self.apply.make.contains(name) || self.given.calls.values().any(is_named) {
+            return Ok(true);
+        }
+        match self.drift(source.root, "mandate", source.root, &source.args).await {
+            Ok(Some(Drift::Changed(how))) => Ok(self.may_undo(name, &how)),
+            Err(error) if !error.is_outcome() => Err(error.into()),
+            _ => Ok(true),
+        }
+    }
+
     fn may_undo(&mut self, name: &str, how: &str) -> bool {
         self.confirm(&format!("{name} differs from the file: {how}. Making it again undoes that"))
     }

@@ -341,7 +341,7 @@ impl<'a> Part<'a> {
                 let pending = format!(
                     "for {label}, {vat}.{called} has not ended; see `vatkeep status` for a peer that is away, then apply again."
                 );
-                if self.report.waiting.contains(&pending) {
+                if self.report.waiting.contains(&pending) || !self.may_replace(reference, &source).await? {
                     return Ok(());
                 }
                 let made = match source.make(self, self.apply.make.contains(label)).await {

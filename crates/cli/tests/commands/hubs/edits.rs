@@ -29,9 +29,12 @@ enum Edit {
     GiveAndRestore,
     Narrow,
     StrayHub,
+    ShutOut,
+    Renew,
+    TakeUp,
 }
 
-const EDITS: [Edit; 13] = {
+const EDITS: [Edit; 16] = {
     use Edit::*;
     [
         Rename,
@@ -47,6 +50,9 @@ const EDITS: [Edit; 13] = {
         GiveAndRestore,
         Narrow,
         StrayHub,
+        ShutOut,
+        Renew,
+        TakeUp,
     ]
 };
 
@@ -229,6 +235,31 @@ impl Trial {
                     assert_eq!(bank.call("ledger escrows").await, users);
                 }
             }
+            Edit::ShutOut | Edit::Renew | Edit::TakeUp => {
+                let (bank, mandate) = (self.scheme.at(kernel), json!(self.banks[0].mandate));
+                let acts = match edit {
+                    Edit::ShutOut => {
+                        vec![format!("confine_mandate '{mandate}' '[\"{}/escrow\"]'", self.scheme.0.id(hub))]
+                    }
+                    Edit::Renew => ["revoke", "renew"].map(|it| format!("{it}_mandate '{mandate}'")).into(),
+                    _ => {
+                        self.banks[0].mandate = "by-hand";
+                        vec![r#"mandate '"by-hand"' '{"debit": [[2, 2]], "limit": 5}'"#.into()]
+                    }
+                };
+                for act in acts {
+                    bank.ok(format_args!("call ledger {act}")).await;
+                }
+                let rights = async || [bank.call("ledger escrows").await, bank.call("ledger mandates").await];
+                bank.put("network.toml", text(&self.banks));
+                let (before, ran) = (rights().await, bank.run("apply network.toml").await);
+                assert_eq!(ran.code, Some(3), "{edit:?}: {ran:#?}");
+                if matches!(edit, Edit::Renew) {
+                    let ledger = bank.call("ledger address").await;
+                    at.run(format_args!("call escrow connect_at '\"{name}\"' '{ledger}'")).await;
+                }
+                assert_eq!(rights().await, before, "{edit:?}");
+            }
             Edit::StrayHub => {
                 let stray = text(&edited) + &format!("[[hub]]\nkernel = 'k{DIRECTORY}'\n");
                 self.scheme.at(0).put("network.toml", stray);
@@ -310,17 +341,34 @@ async fn a_ledger_that_is_also_listed_as_a_vat_has_its_banks_currency() {
 #[tokio::test]
 async fn join_limits_the_mandate_that_the_hubs_have_whatever_its_name() {
     let scheme = Scheme::new().await;
-    let (first, bank) = (scheme.at(DIRECTORY), scheme.at(BANKS[0]));
-    bank.put(
-        "network.toml",
-        file(&[(3, 1), (4, 2), (5, 1)]).replacen("currency", "mandate = 'ours'\ncurrency", 1),
-    );
-    bank.ok("apply network.toml --yes").await;
+    let first = scheme.at(DIRECTORY);
     let governor = first.ok("governor new a.pem").await;
     sign(&first, &format!("found --directory k0/directory --governor a={governor}"), &["a"]).await;
-    bank.ok("join change.toml --hubs k1,k2 --limit 7 --yes").await;
-    let mandates = bank.call("ledger mandates").await;
-    let in_force = mandates["rows"].as_array().unwrap().iter().filter(|it| it["revoked"] == false);
-    let limits = Vec::from_iter(in_force.map(|it| json!([it["name"], it["terms"]["limit"]])));
-    assert_eq!(limits, [json!(["ours", 7])]);
+    for (bank, name) in BANKS.map(|it| scheme.at(it)).into_iter().zip(["ours", "member:k1"]) {
+        let named = format!("mandate = '{name}'\ncurrency");
+        bank.put("network.toml", file(&[(3, 1), (4, 2), (5, 1)]).replace("currency", &named));
+        bank.ok("apply network.toml --yes").await;
+        bank.ok("join change.toml --hubs k1,k2 --limit 7 --yes").await;
+        let limits = async || {
+            let mandates = bank.call("ledger mandates").await;
+            let in_force = mandates["rows"].as_array().unwrap().iter().filter(|it| it["revoked"] == false);
+            Vec::from_iter(in_force.map(|it| json!([it["name"], it["terms"]["limit"]])))
+        };
+        assert_eq!(limits().await, [json!([name, 7])]);
+        bank.ok(format_args!("call ledger revoke_mandate '\"{name}\"'")).await;
+        bank.refuses("join change.toml --hubs k1,k2 --limit 7", "have been revoked").await;
+        assert_eq!(limits().await, [] as [Value; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_first_file_asks_before_it_widens_a_mandate_that_was_made_by_hand() {
+    let scheme = Scheme::new().await;
+    let at = scheme.at(DIRECTORY);
+    at.ok(r#"vat deploy ledger example:ledger '"EUR"'"#).await;
+    at.ok(r#"call ledger mandate '"hub"' '{"debit": [[2, 2]], "limit": 5}'"#).await;
+    at.put("network.toml", file(&[(DIRECTORY, 1)]));
+    let (before, ran) = (at.call("ledger mandates").await, at.run("apply network.toml").await);
+    assert!(ran.code == Some(3) && ran.out.contains("may debit [(2, 2)]"), "{ran:#?}");
+    assert_eq!(at.call("ledger mandates").await, before);
 }
