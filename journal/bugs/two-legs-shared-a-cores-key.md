@@ -5,4 +5,4 @@
 - **Fix:** The bank stores the count, for a settlement of three legs or more. Lines that compete for an offer's key are counted under that key, so their keys are the same in any order. To put the ledger's name in the key would have changed keys that cores have.
 - **Test:** `a_cores_commits_add_up_to_its_balance_in_whatever_order_a_restore_brings_their_lines`, in `identities.rs`.
 - **Cost:** Two rows for each such settlement, until a day after its rows are pruned.
-- **What is left:** If a core has had only one name's legs when the bank is restored, and the other's then come first, their amounts change places. And ISO 20022's references (E38): a statement's page has no such count, and a line cannot gain a field while older code has open calls. A line has its own ledger's name, but not how many legs it had, so every debit's reference would have to change.
+- **What was left:** [amounts that changed places, and ISO 20022's references](legs-by-two-names-changed-places.md).

@@ -220,18 +220,22 @@ fn a_cores_commits_add_up_to_its_balance_in_whatever_order_a_restore_brings_thei
             let made_up = Settlement { reference: reference.clone(), ..Settlement::new("p", legs) };
             through.escrow.settle(made_up).wait().unwrap();
         }
-        let mut total = 10;
+        let mut calls = Vec::new();
         for id in 0..seed % 3 * 4 {
             let amounts = Vec::from_iter((0..random.u8(2..5)).map(|_| random.i64(1..4)));
             let credits = amounts.iter().map(|it| Leg::new(names[random.usize(..2)], ACCOUNT, *it));
             let debit = Leg::new(centre.tellers[0], 1, -amounts.iter().sum::<i64>());
-            total -= debit.amount;
-            _ = centre.escrow.settle(Settlement::new(id.to_string(), credits.chain([debit]).collect()));
+            let terms = Settlement::new(id.to_string(), credits.chain([debit.clone()]).collect());
+            calls.push((centre.escrow.settle(terms), -debit.amount));
         }
+        let paid = calls.into_iter().map(|(call, sum)| call.wait().unwrap().code.map_or(sum, |_| 0));
+        let total = 10 + paid.sum::<i64>();
         assert_eq!(cores.check(), total, "seed {seed}");
+        let before = std::mem::take(&mut cores.books[1].ends);
         world.cut(kernels[1], [centre, other][seed as usize % 2].kernel);
         cores.scheme.restore(&backups);
         world.heal();
         assert_eq!(cores.check(), total, "seed {seed}");
+        assert!(cores.books[1].ends.iter().all(|(key, it)| before[key].amount == it.amount), "seed {seed}");
     }
 }

@@ -152,7 +152,7 @@ pub(super) async fn change(this: Ref<Ledger>, account: u64, control: Control) ->
 }
 
 impl Ledger {
-    /// An escrow sends a share of one try under each of its names for this ledger. An account's limit is for them all.
+    /// An account's limit is for a try's shares under all names.
     #[cold]
     pub(super) fn check_with_twins(
         &self,
@@ -161,11 +161,7 @@ impl Ledger {
         share: &PackedShare,
     ) -> Result<(), Objection> {
         let mut paying = BTreeMap::<u64, i128>::new();
-        let twins =
-            self.connections.of_same_escrow(own).filter_map(|it| self.tries.hold((it.number, number)));
-        for it in
-            twins.flat_map(|held| held.share.moves).chain(share.debits().copied()).filter(|it| it.amount < 0)
-        {
+        for it in self.legs_on_hold(own, number).chain(share.debits().copied()).filter(|it| it.amount < 0) {
             *paying.entry(it.account).or_default() -= i128::from(it.amount);
         }
         share.debits().try_for_each(|it| {

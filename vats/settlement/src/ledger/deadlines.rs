@@ -56,7 +56,7 @@ impl Deadlines {
         self.floors.shared(&0).map(|it| *it).unwrap_or_default()
     }
 
-    /// Whether its bank has had any payment with details.
+    /// Whether its bank has a core, or has had any payment with details.
     pub fn are_used(&self) -> bool {
         self.floors().passed.is_some()
     }

@@ -1,10 +1,12 @@
 //! Running the [rules of a try](vatkeep_settlement_core::ledger) on this ledger: answering what they ask, and doing what they say.
 
+use std::collections::BTreeSet;
+
 use vatkeep_sdk::prelude::*;
 use vatkeep_settlement_core::ledger::{self as rules, Books, Effect, Record, Step};
 
 use super::{
-    IS_CLOSED, Ledger, TryName,
+    Connection, IS_CLOSED, Ledger, TryName,
     keys::Key,
     migrate::STILL_READING,
     records::{Ended, Held},
@@ -109,6 +111,7 @@ impl Books for Unheld<'_> {
         }
         ledger.check_deadline(share)?;
         ledger.check_doubtful(share)?;
+        ledger.check_one_name(&session.connection, *number, share)?;
         if *has_twin {
             ledger
                 .check_with_twins(&session.connection, *number, share)
@@ -183,6 +186,30 @@ impl Ledger {
             other => assert!(other.is_none(), "a reserve only holds or declines"),
         }
         answer
+    }
+
+    /// A bank tells a settlement's lines apart for its core by their order. Shares under different names are applied, and put back
+    /// after a restore, in any order. So at such a bank's ledger an account pays under one name, and receives under one.
+    fn check_one_name(&self, own: &Connection, number: u64, share: &PackedShare) -> Result<(), Objection> {
+        if self.connections.count() < 2 || share.leg_count() <= 2 || !self.deadlines.are_used() {
+            return Ok(());
+        }
+        let way = |it: &Move| (it.account, it.amount < 0);
+        let taken = BTreeSet::from_iter(self.legs_on_hold(own, number).map(|it| way(&it)));
+        share.moves.iter().find(|it| taken.contains(&way(it))).map_or(Ok(()), |it| {
+            let why = format!(
+                "account {} has such a leg under another name of its ledger; use one name",
+                it.account
+            );
+            Err(Objection::Declined(Reason::new(Cause::NotAllowed, why).at(it.leg)))
+        })
+    }
+
+    /// An escrow sends a share of one try under each of its names for this ledger.
+    pub(super) fn legs_on_hold(&self, own: &Connection, number: u64) -> impl Iterator<Item = Move> {
+        let holds =
+            self.connections.of_same_escrow(own).filter_map(move |it| self.tries.hold((it.number, number)));
+        holds.flat_map(|held| held.share.moves)
     }
 
     #[cold]

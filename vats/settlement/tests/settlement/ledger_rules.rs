@@ -1,6 +1,6 @@
 //! A ledger keeps its own rules, whatever an escrow sends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatkeep_sdk::{granted, prelude::*};
 use vatkeep_settlement::{
@@ -298,6 +298,36 @@ fn an_accounts_cap_is_for_all_the_names_that_an_escrow_has_for_its_ledger() {
         let terms = Settlement::new(each.to_string(), [&legs[..], &[Leg::new(payee, 2, 3 * each)]].concat());
         assert_eq!(market.escrow.settle(terms).wait().unwrap().code, code);
     }
+    market.assert_nothing_frozen();
+}
+
+#[test]
+fn at_a_cores_ledger_an_account_pays_under_one_name_and_receives_under_one() {
+    let world = World::new();
+    let market = Market::native(&world);
+    let ([first, west], ledger) = (market.tellers, market.ledgers[0]);
+    let names = [
+        first,
+        market.escrow.connect("second", ledger.mandate("hub", any_terms()).wait().unwrap()).wait().unwrap(),
+    ];
+    ledger.exempt_payments(Vec::new()).wait().unwrap();
+    let mut declined = 0;
+    for seed in 0..100 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let leg = |_| (random.u64(1..3), [-3, -2, 2, 3][random.usize(..4)], random.usize(..2));
+        let legs = Vec::from_iter((0..2 + seed % 3).map(leg));
+        let ways = BTreeSet::from_iter(legs.iter().map(|it| (it.0, it.1 < 0, it.2)));
+        let is_parted = BTreeSet::from_iter(ways.iter().map(|it| (it.0, it.1))).len() < ways.len();
+        let rest = Some(-legs.iter().map(|it| it.1).sum::<i64>()).filter(|it| *it != 0);
+        let all = legs
+            .iter()
+            .map(|it| Leg::new(names[it.2], it.0, it.1))
+            .chain(rest.map(|it| Leg::new(west, 2, it)));
+        let status = market.escrow.settle(Settlement::new(seed.to_string(), all.collect())).wait().unwrap();
+        assert_eq!(status.code, is_parted.then_some(Cause::NotAllowed), "{legs:?}");
+        declined += u32::from(is_parted);
+    }
+    assert!((10..90).contains(&declined), "{declined}");
     market.assert_nothing_frozen();
 }
 

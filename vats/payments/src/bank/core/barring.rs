@@ -29,18 +29,24 @@ async fn ask_to_bar(bank: Ref<Bank>, payments: &[Bar]) -> Result<Option<Vec<bool
     Ok(are_held.map(|all| all.into_iter().map(|it| !it).collect()))
 }
 
+fn exempt_at_ledger(bank: Ref<Bank>, payments: &[Bar]) -> Promise<Time> {
+    bank.read(|it| it.place.party).call("exempt_payments", (payments,))
+}
+
 /// `None` from a ledger that knows no deadlines.
 async fn pass_deadlines(bank: Ref<Bank>, account: u64) -> Result<Option<Time>> {
     let passing = bank.read(|it| it.place.party).call::<Time>("pass_deadlines", (account,));
     answer_if_served(THE_LEDGER, PATIENCE, passing).await
 }
 
+/// The first exemption, even of nothing, tells the ledger that its bank has a core.
 pub(super) async fn check_ledger(bank: Ref<Bank>, account: u64) -> Result<()> {
     funds(bank, account).await?;
     if ask_to_bar(bank, &[]).await?.is_none() {
         pass_deadlines(bank, account).await?.ok_or("upgrade the ledger first")?;
+        return Ok(());
     }
-    Ok(())
+    answer(THE_LEDGER, PATIENCE, exempt_at_ledger(bank, &[])).await.map(drop)
 }
 
 /// Says of each payment whether it can no longer be paid, unless the bank has its line by now.
@@ -100,7 +106,7 @@ impl Clearing {
     }
 
     pub(super) fn ask_to_exempt(&self, this: Ref<Self>, payments: &[Bar]) {
-        let until = self.bank.read(|it| it.place.party).call::<Time>("exempt_payments", (payments,));
+        let until = exempt_at_ledger(self.bank, payments);
         if self.shut_until.is_none() {
             _ = this.hear_floor(until);
         }
