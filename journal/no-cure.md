@@ -59,9 +59,12 @@ A bank with its own escrow loses both with one disk. A payment that it made sinc
 
 | The run in which it should serve | The run that looks the same |
 |---|---|
-| West is away, and was never paid since the backup. | West was paid an account's whole balance, and went away. To open lets that be spent twice. |
+| The bank is cut off from all but west, pays no one, and loses its disk. West then goes away. | During that cut it pays west an account's whole balance. To open lets that be spent twice. |
 
-So it waits for west, or for `open_without`. Each cure needs another record of the payment, and none was built.
+In the second run the payment must succeed, since it is promised that none needs the directory, and that an absent ledger freezes no one else's money. Every kernel that is left has had the same messages in both.
+So the bank waits for west, or for `open_without`. A lease at the directory does not help: a payment may wait for its end but no longer, and the silence before a restore outlasts it.
+
+Each cure therefore breaks one of those promises in plain use, to shorten a wait that takes two faults. None was built.
 
 | Record | What stands in the way |
 |---|---|
@@ -77,3 +80,14 @@ So it waits for west, or for `open_without`. Each cure needs another record of t
 
 To log each decline would stop only the liar that had asked for the vote, and that one can give the same legs back under a new number. A signed vote would tell the runs apart, but an escrow of an
 earlier release has none, nor has one that was lost too, and a liar can say that it is either. To log each acceptance would make every screened payment wait for the directory.
+
+To ask the hook again tells nothing, since an honest one may have changed its verdict after the payer's ledger committed.
+This argument rests on earlier releases. If every party kept signed votes, each commit could carry them to the other ledgers, and a rebuilt escrow would have them too. A restored ledger cannot check the claim that one of those still runs 3ff6ef27, so that cure must wait for a release which settles with none.
+
+## An escrow that is alone (N8)
+
+| The run in which it must serve | The run that looks the same |
+|---|---|
+| An escrow and its ledgers are the only vats, on the only kernel. They settle nothing after the backup, and the disk is lost. | They settle once after the backup. |
+
+The backup is all that is left of either. To refuse would end every use of one kernel, and copies or an archive are the other machine that this lacks. The restored escrow does stay closed, and says what may be lost.

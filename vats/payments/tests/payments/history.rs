@@ -203,6 +203,25 @@ fn a_balance_is_refused_for_the_span_in_which_a_restore_has_lost_a_lines_time() 
 }
 
 #[test]
+#[should_panic = "the line's time is lost"]
+fn known_issue_a_bank_that_is_restored_with_its_own_escrow_gives_no_balance_for_the_span_between() {
+    let world = World::new();
+    let scheme = Scheme::new(&world);
+    let escrow = world.deploy::<Escrow>(scheme.kernels[0], "escrow", settlement::escrow::run, ());
+    escrow.enrol(scheme.directory.address_of("directory"), None).wait().unwrap();
+    let legs =
+        [(0, -20), (1, 20)].map(|(it, by)| Leg::new(connect(escrow, NAMES[it], scheme.ledgers[it]), 1, by));
+    let backups = scheme.back_up(NORTH);
+    escrow.settle(Settlement::new("lost", legs.to_vec())).wait().unwrap();
+    let noon = world.now() + HOUR;
+    world.advance(2 * HOUR);
+    scheme.restore(&backups);
+    let at = |time| scheme.banks[0].balance_at(1, time).wait().map_err(code);
+    assert_eq!(at(world.now()), Ok(OPENING - 20));
+    assert_eq!(at(noon), Ok(OPENING - 20), "the line's time is lost");
+}
+
+#[test]
 fn a_restore_under_a_slow_clock_changes_no_balance_that_was_given_since_the_backup() {
     let unknown = || Err("error: time_unknown".to_owned());
     for (is_enrolled, slows_first) in [(true, true), (true, false), (false, true), (false, false)] {

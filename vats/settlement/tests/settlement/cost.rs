@@ -3,7 +3,7 @@ use std::{cell::Cell, rc::Rc};
 use vatkeep_sdk::abi::{CodeId, Delivery, End, Host, Vm};
 use vatkeep_testkit::admin::Counters;
 
-use super::*;
+use super::{recovery::*, *};
 
 /// Adds up cranks and fuel.
 struct Counted(Sandbox, Counts);
@@ -44,6 +44,34 @@ fn a_swap_costs_no_more_than_it_did() {
 #[test]
 fn a_swap_among_many_costs_no_more_than_it_did() {
     assert_costs(50, A_SWAP_AMONG_MANY);
+}
+
+/// The fuel that an escrow takes to get back so many settlements, each with a leg at so many ledgers.
+fn fuel_of_recovery(settlements: u64, ledgers: i64) -> u64 {
+    let (world, counts) = counted();
+    let market = Enrolled::of(Market::new(&world, vatkeep_vats::ESCROW, ledger::run));
+    let credit = |nth: i64| {
+        let ledger = world.deploy::<Ledger>(market.banks[1], &format!("ledger{nth}"), ledger::run, ());
+        ledger.open_accounts(0, 1, 0, None).wait().unwrap();
+        let mandate = ledger.mandate("hub", any_terms()).wait().unwrap();
+        Leg::new(market.escrow.connect(nth.to_string(), mandate).wait().unwrap(), 0, 1)
+    };
+    let legs = Vec::from_iter((0..ledgers).map(credit).chain([Leg::new(market.tellers[0], 1, -ledgers)]));
+    let backup = back_up(&world, &[market.hub]);
+    for id in 0..settlements {
+        assert!(market.escrow.settle(Settlement::new(id.to_string(), legs.clone())).wait().unwrap().applied);
+    }
+    counts.take();
+    restore(&world, &backup);
+    assert_eq!(recovery(market.escrow).fetched, settlements);
+    counts.get().1
+}
+
+#[test]
+#[should_panic = "for each leg"]
+fn known_issue_an_escrows_recovery_grows_with_the_square_of_a_settlements_ledgers() {
+    let [narrow, wide] = [40, 200].map(|it| (fuel_of_recovery(4, it) - fuel_of_recovery(0, it)) / it as u64);
+    assert!(wide < 2 * narrow, "{wide} against {narrow} for each leg");
 }
 
 fn assert_costs(together: usize, known: [(&str, u64); 5]) {

@@ -155,6 +155,26 @@ fn a_repeat_beside_its_payer_is_answered_once_the_directory_has_it() {
 }
 
 #[test]
+#[should_panic = "the repeat is lost"]
+fn known_issue_an_escrow_with_no_directory_loses_a_repeat_beside_its_payer() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let own = beside_the_payer(&market);
+    own.escrow.gone("directory").wait().unwrap();
+    market.pay("x", 1);
+    let backup = back_up(&world, &[own.hub]);
+    own.pay("x", 1);
+    assert_eq!(own.outcome("x"), Some(Outcome::Committed));
+    restore(&world, &backup);
+    own.escrow.open_without("directory").wait().unwrap();
+    world.advance(A_WHILE);
+    let status = own.outcome("x");
+    own.pay("x", 1);
+    assert_eq!(market.balances(), [OPENING - 1, OPENING + 1]);
+    assert_eq!(status, Some(Outcome::Committed), "the repeat is lost");
+}
+
+#[test]
 fn a_payee_that_has_revoked_its_mandate_uses_up_no_id_beside_the_escrow() {
     let world = World::new();
     let market = Enrolled::new(&world);
