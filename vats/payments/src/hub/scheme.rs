@@ -94,12 +94,20 @@ pub(super) async fn ask<'a, T: Data>(
     ask_each(questions).await.into_iter().collect()
 }
 
+/// So that a hub which has waited its own [`PATIENCE`] can say for what.
+const LEEWAY: Duration = Duration::from_secs(3);
+
 pub(super) async fn ask_each<'a, T: Data>(
     questions: impl Iterator<Item = (&'a String, Promise<T>)>,
 ) -> Vec<Result<T>> {
     let (hubs, questions): (Vec<_>, Vec<_>) = questions.unzip();
-    _ = timeout(PATIENCE, join_all(&questions)).await;
-    hubs.iter().zip(questions).map(|(hub, it)| heard(&format!("the hub {hub}"), it.settled())).collect()
+    _ = timeout(PATIENCE + LEEWAY, join_all(&questions)).await;
+    let hear = |(hub, question): (&String, Promise<T>)| match question.settled() {
+        // Its first window waits longer than that for the directory.
+        None => heard(&format!("the hub {hub}, or its directory,"), None),
+        answer => heard(&format!("the hub {hub}"), answer),
+    };
+    hubs.into_iter().zip(questions).map(hear).collect()
 }
 
 async fn standings(hubs: &[String]) -> Result<Vec<Standing>> {

@@ -135,6 +135,24 @@ fn a_hub_that_comes_later_changes_no_closed_window() {
 }
 
 #[test]
+fn a_close_blames_a_hub_only_if_that_is_what_is_away() {
+    let world = World::new();
+    let linked = Linked::new(&world, 2);
+    let [first, other] = [0, 1].map(|it| linked.centres[it]);
+    let blame = |number| first.hub.close_window(number).wait().unwrap_err().message().to_owned();
+    // The first close has the hubs enter, which the directory records too.
+    for (number, words) in [(1, "or its directory"), (2, "once the escrow's directory has it")] {
+        world.cut(other.kernel, linked.scheme.directory);
+        let why = blame(number);
+        assert!(why.contains(words), "{why}");
+        world.heal();
+        linked.close(0, number);
+    }
+    world.cut(first.kernel, other.kernel);
+    assert!(blame(3).contains(&linked.addresses()[1]));
+}
+
+#[test]
 fn hubs_that_disagree_close_nothing_and_no_link_can_change_a_closed_window() {
     let world = World::new();
     let mut linked = Linked::of(Scheme::new(&world));
