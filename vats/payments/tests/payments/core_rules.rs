@@ -474,16 +474,36 @@ fn known_issue_a_restored_bank_gives_no_whole_commit_while_the_other_bank_is_awa
     assert_eq!(whole_feed(cores.books[1].core).len(), 1, "the commit waits for the other bank");
 }
 
+/// The payer's backup is from before the order or from while it was open, and its core repeats that at once or later.
 #[test]
-#[should_panic = "it is open again"]
-fn known_issue_an_offer_whose_refund_both_banks_have_lost_is_open_again_if_it_is_repeated() {
-    let world = World::new();
-    let mut cores = Cores::new(&world);
-    let backups = cores.scheme.back_up(NORTH | SOUTH);
-    let order = Order { deadline: Some(cores.scheme.in_an_hour()), ..cores.order("p", "Nobody", 100) };
-    assert_eq!((cores.pay(&order), cores.check()), ("refunded ac01".into(), 0));
-    cores.scheme.restore(&backups);
-    _ = cores.books[0].core.pay(&order);
-    world.advance(A_WHILE);
-    assert!(cores.look_up(1, "p").iter().all(|it| it.0 != State::Offered), "it is open again");
+fn an_offer_whose_refund_both_banks_have_lost_is_not_open_again() {
+    for case in 0..8 {
+        let (was_open, waits, is_cut_off) = (case & 1 == 1, case & 2 == 2, case & 4 == 4);
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let mut backups = cores.scheme.back_up(NORTH | SOUTH);
+        let deadline = Some(cores.scheme.in_an_hour());
+        let [order, new] =
+            [("p", "Nobody"), ("q", "Bo")].map(|it| Order { deadline, ..cores.order(it.0, it.1, 100) });
+        let paying = cores.books[0].core.pay(&order);
+        world.run();
+        if was_open {
+            backups[0] = cores.scheme.back_up(NORTH).remove(0);
+        }
+        assert_eq!((fate(cores.finish(paying)), cores.check()), ("refunded ac01".into(), 0));
+        backups.iter().for_each(|(kernel, backup)| world.restore(*kernel, backup));
+        if is_cut_off {
+            world.cut(cores.scheme.kernels[0], cores.scheme.directory);
+        }
+        for second in 0..40 {
+            (second == 10).then(|| world.heal());
+            if !waits || second >= 20 {
+                _ = [&order, &new].map(|it| cores.books[0].core.pay(it));
+            }
+            world.advance(SECOND);
+        }
+        assert_eq!(cores.look_up(1, "p"), [], "{case}");
+        assert!(cores.pay(&order).starts_with("refunded"), "{case}");
+        assert_eq!((cores.pay(&new), cores.check()), ("committed".into(), 100), "{case}");
+    }
 }

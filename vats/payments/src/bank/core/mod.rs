@@ -184,7 +184,16 @@ impl Clearing {
 
     /// Offers them again.
     pub async fn remind(this: Ref<Self>, bank: String, names: Vec<Name>) {
-        paying::remind(this, bank, names)
+        paying::remind(this, bank, names);
+    }
+
+    /// The same, after a restore.
+    pub async fn vet(this: Ref<Self>, bank: String, names: Vec<Name>) -> Result<Promise<Bytes>> {
+        paying::vet(this, &bank, &names).await
+    }
+
+    pub async fn vet_alone(this: Ref<Self>, bank: String, name: Name) -> Result<()> {
+        paying::vet_alone(this, &bank, &name).await
     }
 
     /// A call of its own, which saves no copy of the details.

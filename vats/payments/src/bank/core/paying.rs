@@ -8,12 +8,13 @@ use super::{
     Clearing, ClearingCalls, Details, Direction, Ends, Entry, LONGEST, Name, State, Terms, Why, clearing,
     details::{hash_of, own_origin, parse_reference, split_origin},
     letters::{self, Letter, Offer, Post, why},
+    settling::end_if_refunded,
     sweep::{FIRST_PAUSE, Watched},
 };
 use crate::{
-    PATIENCE, Refusal, answer,
+    PATIENCE, Refusal, answer, answer_if_served,
     bank::{
-        Bank, IdState, NO_HUB, Order, OrderKey, Payee, Payment, Return,
+        Bank, IdState, NO_HUB, Order, OrderKey, Payee, Payment, Return, THE_LEDGER,
         orders::{check_terms, other_terms},
         returns,
         sendings::id_state,
@@ -181,7 +182,8 @@ impl Clearing {
     fn begin(&mut self, this: Ref<Self>, drafts: &[(Draft, Option<(u64, u8)>)]) -> Vec<bool> {
         self.entries.prefetch(drafts.iter().map(|it| &it.0.name));
         let deadlines = || drafts.iter().map(|it| it.0.terms.deadline);
-        let (mut parcel, mut post) = (self.begin_parcel(deadlines()), Post::new());
+        let (mut parcel, mut post, mut doubtful) = (self.begin_parcel(deadlines()), Post::new(), Post::new());
+        self.enter_history();
         let are_new =
             Vec::from_iter(drafts.iter().map(|(Draft { name, bank, terms, details, payee }, seat)| {
                 if let Some(mut known) = self.entries.get(name) {
@@ -200,13 +202,17 @@ impl Clearing {
                     ..Entry::default()
                 };
                 self.entries.insert(name, &entry);
-                post.add(bank, entry.offer(name, details));
+                match self.is_within_loss(terms.deadline) {
+                    true => doubtful.add(bank, name.clone()),
+                    false => post.add(bank, entry.offer(name, details)),
+                }
                 true
             }));
         let new = drafts.iter().zip(&are_new).filter(|it| *it.1);
         self.exempt(this, new.map(|((draft, _), _)| (&*draft.name.0, draft.terms)));
         let names = self.keep_parcel(parcel);
-        let letters = post.send(self, Letter::Offers);
+        let mut letters = post.send(self, Letter::Offers);
+        letters.extend(doubtful.0.into_iter().map(|(bank, names)| this.vet(bank, names)));
         self.watch(
             this,
             deadlines().fold(now() + FIRST_PAUSE, Time::min),
@@ -443,8 +449,32 @@ pub(super) fn why_of(error: &Error) -> Why {
     why(&error.data::<Refusal>().map_or("declined".to_owned(), |it| it.code), error.message())
 }
 
+/// Offers them, but for those whose IDs were refunded in a history that is lost. The other bank would show such a one as open again.
+pub(super) async fn vet(this: Ref<Clearing>, bank: &str, names: &[Name]) -> Result<Promise<Bytes>> {
+    let ledger = this.read(|it| it.bank.read(|bank| bank.place.party));
+    let keys = Vec::from_iter(names.iter().map(|(id, _, account)| (account, id)));
+    let asked = ledger.call::<Vec<bool>>("are_unused", (keys,));
+    let are_unused = answer_if_served(THE_LEDGER, PATIENCE, asked).await?;
+    let mut unused = Vec::new();
+    for (place, name) in names.iter().enumerate() {
+        match are_unused.as_ref().is_none_or(|all| all[place]) {
+            true => unused.push(name.clone()),
+            false => _ = this.vet_alone(bank, name),
+        }
+    }
+    let sent = if unused.is_empty() { None } else { remind(this, bank.to_owned(), unused) };
+    Ok(sent.unwrap_or_else(|| Promise::rejected("no letter was sent")))
+}
+
+pub(super) async fn vet_alone(this: Ref<Clearing>, bank: &str, name: &Name) -> Result<()> {
+    if !end_if_refunded(this, name, false).await? {
+        remind(this, bank.to_owned(), vec![name.clone()]);
+    }
+    Ok(())
+}
+
 /// It leaves to another call those that one crank cannot read.
-pub(super) fn remind(this: Ref<Clearing>, bank: String, mut names: Vec<Name>) {
+pub(super) fn remind(this: Ref<Clearing>, bank: String, mut names: Vec<Name>) -> Option<Promise<Bytes>> {
     let (count, sent) = this.read(|it| {
         let read = Vec::from_iter(names.iter().sliced().map(|name| {
             let entry = it.open_entry(name)?;
@@ -456,9 +486,7 @@ pub(super) fn remind(this: Ref<Clearing>, bank: String, mut names: Vec<Name>) {
     if count < names.len() {
         _ = this.remind(&bank, names.split_off(count));
     }
-    if let Some(sent) = sent {
-        _ = this.hear_reply(names, sent);
-    }
+    sent.inspect(|sent| _ = this.hear_reply(names, *sent))
 }
 
 /// An offer that the hub or the other bank will never take is refunded.

@@ -254,7 +254,7 @@ pub(super) async fn inquire(
 }
 
 /// For a transfer that did nothing. A refund of its ID may be that of an earlier payment, which was pruned or lost.
-async fn end_if_refunded(this: Ref<Clearing>, name: &Name, is_first: bool) -> Result<bool> {
+pub(super) async fn end_if_refunded(this: Ref<Clearing>, name: &Name, is_first: bool) -> Result<bool> {
     let state = id_state(this.read(|it| it.bank), &(name.2, name.0.clone())).await;
     if state == Ok(IdState::Refunded) {
         this.update(|it| it.refund(&[(name.clone(), refunded_before())]));

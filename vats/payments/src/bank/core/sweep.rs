@@ -87,7 +87,13 @@ impl Clearing {
             count += names.len();
             has_more = count >= page_of(MOST_IN_A_ROUND) || is_spent();
         }
-        unanswered.0.into_iter().for_each(|(bank, names)| _ = this.remind(bank, names));
+        let may_have_ended = self.may_have_lost(now());
+        for (bank, names) in unanswered.0 {
+            match may_have_ended {
+                true => _ = this.vet(bank, names),
+                false => _ = this.remind(bank, names),
+            }
+        }
         lacking.0.into_iter().for_each(|(bank, names)| _ = this.fetch(bank, names));
         for names in [&mut unsettled, &mut late] {
             names.sort_unstable();
