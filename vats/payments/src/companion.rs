@@ -198,6 +198,11 @@ impl Place {
         Some(self.traps.insert((count, Moment::now() + Duration::from_secs(1 << count))).1)
     }
 
+    /// Whether work has lately trapped again and again.
+    pub fn keeps_trapping(&self) -> bool {
+        self.traps.is_some_and(|(count, at)| count > 0 && Moment::now() < at + CALM)
+    }
+
     fn note_failure(&mut self, error: Option<&Error>) {
         match (std::mem::replace(&mut self.is_stale, error.is_some()), error) {
             (false, Some(_)) => STALE.raise_after(PATIENCE, "party"),

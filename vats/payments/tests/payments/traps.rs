@@ -39,3 +39,28 @@ fn work_goes_on_after_a_trap() {
     assert_eq!(scheme.fates(["x"]), ["committed"]);
     assert_eq!(scheme.centre.hub.close_window(1).wait().unwrap().positions.len(), 3);
 }
+
+/// A shipped module does not know the limit, so its first slices pass it.
+#[test]
+fn a_bank_reads_every_line_under_a_small_limit_on_a_cranks_bytes() {
+    const PAYMENTS: i64 = 3000;
+    let world = World::with_limits(vatkeep_testkit::Limits { crank_bytes: 256 << 10, ..Default::default() });
+    let mut cores = crate::cores::Cores::new(&world);
+    let (backups, Scheme { banks, ledgers, .. }) = (cores.scheme.back_up(SOUTH), &cores.scheme);
+    let (banks, ledgers) = (*banks, *ledgers);
+    ledgers[0].open_accounts(100, 100, OPENING, None).wait().unwrap();
+    for round in 0..PAYMENTS / 100 {
+        let pay = |account| {
+            let order = order_to(&format!("{round:0>120}"), "south", crate::cores::ACCOUNT, 1);
+            banks[0].pay(Order { account, reference: Some("r".repeat(140)), ..order })
+        };
+        Vec::from_iter((100..200).map(pay))
+            .into_iter()
+            .for_each(|it| assert_eq!(fate(it.wait()), "committed"));
+    }
+    for backups in [vec![], backups] {
+        cores.scheme.restore(&backups);
+        cores.work(120);
+        assert_eq!(cores.check(), PAYMENTS);
+    }
+}

@@ -13,6 +13,8 @@ use crate::{
 
 /// A crank whose memory grows past a megabyte costs a new instance.
 const AT_ONCE: usize = 400;
+/// A slice can end only between such groups, and a low `crank_bytes` may have no room for a usual one.
+const AT_ONCE_AFTER_TRAPS: usize = 32;
 
 /// A line as a ledger of version 0.7 gives it.
 #[record]
@@ -70,9 +72,10 @@ impl Seen<'_> {
 impl Bank {
     pub(in crate::bank) fn take_packed(&mut self, rows: &mut Rows<'_>) {
         let (mut rest, mut lines) = (rows.unpack().peekable(), Vec::with_capacity(AT_ONCE));
+        let most = if self.place.keeps_trapping() { AT_ONCE_AFTER_TRAPS } else { AT_ONCE };
         while rest.peek().is_some() {
             lines.clear();
-            lines.extend(rest.by_ref().take(page_of(AT_ONCE)));
+            lines.extend(rest.by_ref().take(page_of(most)));
             self.take_lines(&lines);
         }
     }
