@@ -239,3 +239,74 @@ fn a_cores_commits_add_up_to_its_balance_in_whatever_order_a_restore_brings_thei
         assert!(cores.books[1].ends.iter().all(|(key, it)| before[key].amount == it.amount), "seed {seed}");
     }
 }
+
+/// Settlements of up to three escrows share an ID and a made-up reference. The bank is upgraded before any of them, or after all.
+fn pay_an_earlier_core_on_one_reference(between: Duration) {
+    for seed in 0..16 {
+        let (world, mut random) = (sandboxed(), fastrand::Rng::with_seed(seed));
+        let mut cores = Cores::with_earlier(&world, 1);
+        let Scheme { banks, ledgers, kernels, centre, directory, .. } = cores.scheme;
+        let mut centres = vec![centre];
+        centres.extend((0..random.u8(1..3)).map(|_| Centre::new(&world, directory, ledgers, banks)));
+        let (earlier, upgraded_at) = (cores.scheme.back_up(SOUTH), random.usize(..=centres.len()));
+        let reference = Some(format!("{:032x}~{}~details", 0, cores.scheme.in_an_hour().0));
+        for (payer, through) in centres.iter().enumerate() {
+            (payer == upgraded_at).then(|| cores.upgrade(1));
+            let legs =
+                vec![Leg::new(through.tellers[payer], 1, -5), Leg::new(through.tellers[1], ACCOUNT, 5)];
+            let made_up = Settlement { reference: reference.clone(), ..Settlement::new("p", legs) };
+            through.escrow.settle(made_up).wait().unwrap();
+            world.advance(between);
+        }
+        let total = cores.check();
+        for is_upgraded_first in [true, false, true] {
+            // Only the later code gives the same keys in any order.
+            let mut order = centres.clone();
+            is_upgraded_first.then(|| random.shuffle(&mut order));
+            order.iter().for_each(|it| world.cut(kernels[1], it.kernel));
+            cores.scheme.restore(&earlier);
+            is_upgraded_first.then(|| cores.upgrade(1));
+            for back in 1..=order.len() {
+                world.heal();
+                order[back..].iter().for_each(|it| world.cut(kernels[1], it.kernel));
+                world.advance(A_WHILE);
+            }
+            assert_eq!((cores.check(), total), (total, 5 * centres.len() as i64), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_core_that_is_older_than_its_banks_code_books_each_line_once_through_upgrades_and_restores() {
+    pay_an_earlier_core_on_one_reference(SECOND);
+}
+
+#[test]
+#[should_panic = "left == right"]
+fn known_issue_an_earlier_core_books_a_line_twice_if_two_of_one_time_come_back_in_the_other_order() {
+    pay_an_earlier_core_on_one_reference(Duration::ZERO);
+}
+
+#[test]
+fn either_bank_gets_its_details_back_if_one_is_split_off() {
+    for (is_payer, is_restored) in [(true, true), (true, false), (false, true), (false, false)] {
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let annex = crate::splits::split_north(&cores.scheme);
+        annex.bank.use_core(100).wait().unwrap();
+        cores.books[0].core = world.remote(annex.bank.core().wait().unwrap());
+        let kernel = if is_restored { annex.kernel } else { cores.scheme.kernels[1] };
+        let (backup, order) = (world.backup(kernel), cores.order("p", "Bo", 100));
+        let paying = match is_payer {
+            true => annex.bank.pay(Order { account: 100, ..order }),
+            false => cores.scheme.banks[1].pay(Order { to: Payee::Alias("@annex".into()), ..order }),
+        };
+        assert_eq!(fate(cores.finish(paying)), "committed");
+        world.advance(A_WHILE);
+        cores.scheme.restore(&[(kernel, backup)]);
+        for bank in 0..2 {
+            let found = cores.look_up(bank, "p");
+            assert_eq!(found, [(State::Committed, Some(details("Bo")))], "{is_payer}, {is_restored}");
+        }
+    }
+}

@@ -5,9 +5,9 @@ use crate::{requests::request, *};
 const REQUEST: &str = "request~south~x";
 
 pub struct Annex<'w> {
-    kernel: Kernel,
-    ledger: Remote<'w, Ledger>,
-    bank: Remote<'w, Bank>,
+    pub kernel: Kernel,
+    pub ledger: Remote<'w, Ledger>,
+    pub bank: Remote<'w, Bank>,
 }
 
 pub fn split_north<'w>(scheme: &Scheme<'w>) -> Annex<'w> {

@@ -5,11 +5,15 @@ use std::borrow::Borrow;
 use vatkeep_sdk::prelude::*;
 
 use super::{Entry, Name, unpack_extended};
-use crate::parts::pack;
+use crate::parts::{pack, unpack_first};
 
 fn unpack(row: &[u8]) -> Entry {
-    let (entry, is_by_core) = unpack_extended(row);
-    Entry { is_by_core, ..entry }
+    let (entry, rest) = unpack_first(row);
+    if rest.is_empty() {
+        return entry;
+    }
+    let (is_by_core, (claim, offer_bank)) = unpack_extended(rest);
+    Entry { is_by_core, claim, offer_bank, ..entry }
 }
 
 #[section]
@@ -33,7 +37,9 @@ impl Entries {
     }
 
     pub fn insert(&mut self, name: &Name, entry: &Entry) {
-        self.rows.insert(name, &if entry.is_by_core { pack(&(entry, true)) } else { pack(entry) });
+        let added = (entry.is_by_core, entry.claim, entry.offer_bank.as_deref());
+        self.rows
+            .insert(name, &if added == Default::default() { pack(entry) } else { pack(&(entry, added)) });
     }
 
     pub fn remove(&mut self, name: &Name) {

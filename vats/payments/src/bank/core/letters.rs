@@ -185,7 +185,7 @@ pub(in crate::bank) fn receive(
             Letter::Offers(offers) => it.take_offers(this, from, offers),
             Letter::Verdicts(account, verdicts) => it.take_verdicts(this, from, *account, verdicts),
             Letter::Refunds(refunds) => it.take_refunds(from, refunds),
-            Letter::Fetch(wanted) => return Ok(pack(&it.lend(wanted, is_extended)?)),
+            Letter::Fetch(wanted) => return Ok(pack(&it.lend(from, wanted, is_extended)?)),
         }
         Ok(Bytes::new())
     })

@@ -13,6 +13,8 @@ use crate::{SLICE_ROWS, bank::Bank, digest};
 pub(in crate::bank) struct Booked<'a> {
     pub id: &'a str,
     pub at: Option<Time>,
+    /// If a recovery wrote it, perhaps out of its order: the earliest and the latest time that it can first have had.
+    pub recovered: Option<(Time, Time)>,
     pub account: u64,
     pub amount: i64,
     /// The ledger and the account on the other side, if there is just one.
@@ -49,6 +51,9 @@ impl Booked<'_> {
         digest(&format!("{id}\n{}\n{ledger}\n{account}\n{}", escrow.unwrap_or_default(), self.amount < 0))
     }
 }
+
+/// Of the lines that can claim one offer's key, the first, if a recovery wrote it: the earliest time that it can have had, and its digest.
+pub(super) type Claim = (Time, u64);
 
 /// How many lines have had each digest, if several may. A settlement's legs part if their ledger has two names at its escrow.
 #[section]
@@ -110,6 +115,9 @@ impl Clearing {
             let mut booking =
                 Booking { at: line.at.unwrap_or_else(now), earlier_legs: 0, is_withheld: false };
             let mut plain = None;
+            let claims = line.amount > 0 && line.has_details();
+            let may_be_passed = line.recovered.filter(|_| claims && self.has_earlier_keys());
+            paid.claim = may_be_passed.map(|(earliest, _)| (earliest, line.digest()));
             match self.entries.get(&name).filter(|_| line.has_details()) {
                 Some(mut open) if !open.state.is_end() => {
                     self.make_bare(&mut open, paid.terms.hash);
@@ -120,6 +128,7 @@ impl Clearing {
                     }
                     paid.details = open.details.filter(|_| open.terms.hash == paid.terms.hash);
                     (paid.seat, paid.is_awaited) = (open.seat, open.is_awaited);
+                    paid.offer_bank = Some(open.bank).filter(|it| paid.details.is_some() && *it != paid.bank);
                     if paid.details.is_none() || paid.terms.deadline != open.terms.deadline {
                         parcel.add(&name, &[]);
                     }
@@ -136,13 +145,15 @@ impl Clearing {
                     let last = if line.amount < 0 { &mut self.plain.1 } else { &mut self.plain.0 };
                     let shared = line.digest();
                     *last = (shared, if last.0 == shared { last.1 + 1 } else { 0 });
+                    let last = *last;
                     booking.earlier_legs = last.1;
                     let alike = digest(line.id) ^ name.2;
                     // A restore may bring such lines in another order, and another one then takes the offer's key.
                     let (shared, count) = match () {
-                        () if line.has_details() && line.amount > 0 => (alike, self.counts.add(alike, 0)),
+                        () if claims && self.has_earlier_keys() => self.pass(&name, line).unwrap_or(last),
+                        () if claims => (alike, self.counts.add(alike, 0)),
                         () if line.legs > Some(2) => (shared, self.counts.add(shared, last.1)),
-                        () => *last,
+                        () => last,
                     };
                     plain = Some((shared.wrapping_add(count.into()), line.reference.map(str::to_owned)));
                 }
@@ -161,6 +172,20 @@ impl Clearing {
         let lacking = self.keep_parcel(parcel);
         self.watch(this, now(), lacking.into());
         self.publish(ends);
+    }
+
+    /// Whether the core is older than this code. It then has keys from a bank that gave an offer's to the first line that claimed it,
+    /// and to each other line its own digest. A restore can bring that code back, so this is for good.
+    fn has_earlier_keys(&self) -> bool {
+        self.upgraded != Some(Time(0))
+    }
+
+    /// If the line that took the offer's key was surely written after this one, they change places: returns that one's digest.
+    fn pass(&mut self, name: &Name, line: &Booked) -> Option<(u64, u32)> {
+        let ((earliest, latest), mut entry) = (line.recovered?, self.entries.get(name)?);
+        let (_, digest) = entry.claim.replace((earliest, line.digest())).filter(|it| latest < it.0)?;
+        self.entries.insert(name, &entry);
+        Some((digest, 0))
     }
 
     fn keep_commit(&mut self, name: &Name, paid: &mut Entry, ends: &mut Ends) {

@@ -81,9 +81,14 @@ struct Entry {
     seat: Option<(u64, u8)>,
     /// It has a row in `waiting`.
     is_awaited: bool,
-    /// Its `why` is the payee's core's own. This is stored after the rest.
+    /// Its `why` is the payee's core's own. This and the next two are stored after the rest.
     #[serde(skip)]
     is_by_core: bool,
+    #[serde(skip)]
+    claim: Option<lines::Claim>,
+    /// The other bank of its offer, if its line names another.
+    #[serde(skip)]
+    offer_bank: Option<String>,
 }
 
 impl Entry {

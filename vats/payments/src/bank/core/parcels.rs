@@ -123,25 +123,36 @@ impl Clearing {
     }
 
     /// For a return that no core is offered. It is paid all the same, and its sender may need its details after a restore.
-    pub(super) fn keep_copy(&mut self, parcel: &mut Parcel, name: &Name, terms: Terms, details: &[u8]) {
+    pub(super) fn keep_copy(
+        &mut self,
+        parcel: &mut Parcel,
+        name: &Name,
+        bank: &str,
+        terms: Terms,
+        details: &[u8],
+    ) {
         let name = &name_of_copy(name);
         if self.entries.get(name).is_none() {
             // In this state nothing more is done for it, and it is pruned with its parcel.
             let (state, details) = (State::Committed, parcel.add(name, details));
-            self.entries.insert(name, &Entry { terms, state, details, ..Entry::default() });
+            self.entries
+                .insert(name, &Entry { bank: bank.to_owned(), terms, state, details, ..Entry::default() });
         }
     }
 
-    /// For the other bank. Only one that has the payment's line knows its terms.
+    /// Only to each payment's other bank. Its terms are no proof of that, since the escrow's readers have them.
     pub(super) fn lend(
         &self,
+        to: &str,
         wanted: &[(String, Terms, Direction)],
         knows_origins: bool,
     ) -> Result<Vec<Option<Bytes>>> {
         let lent = Vec::from_iter(wanted.iter().sliced().map(|(id, terms, side)| {
             let name = terms.name(id, *side);
             let entry = self.entries.get(&name).or_else(|| self.entries.get(&name_of_copy(&name)));
-            self.with_details(entry.filter(|it| it.terms.hash == terms.hash)?.details, |it| Bytes::from(it))
+            let is_its =
+                |it: &Entry| it.terms.hash == terms.hash && it.offer_bank.as_ref().unwrap_or(&it.bank) == to;
+            self.with_details(entry.filter(is_its)?.details, |it| Bytes::from(it))
         }));
         if lent.len() < wanted.len() {
             Err(for_now(TOO_MANY, "ask for fewer details at once"))

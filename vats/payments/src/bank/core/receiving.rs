@@ -89,7 +89,7 @@ impl Clearing {
                 }
                 None if self.account.is_none() || payee.is_some() && payee != self.account => {
                     if name.0.starts_with(returns::PREFIX) && !is_too_far(terms.deadline) {
-                        self.keep_copy(&mut parcel, &name, terms, details);
+                        self.keep_copy(&mut parcel, &name, from, terms, details);
                         self.exempt_offers(this, [(&*name.0, terms)]);
                     }
                     Some(no_core())

@@ -56,9 +56,11 @@ impl Entry {
 impl Seen<'_> {
     fn booked(&self) -> Option<Booked<'_>> {
         let Self { id, account, amount, reference, legs, escrow, payer, payee, .. } = *self;
+        let span = self.between.or(self.at.zip(self.at));
         Some(Booked {
             id: id?,
             at: self.at.map(Time),
+            recovered: span.filter(|_| self.balance.is_none()).map(|it| (Time(it.0), Time(it.1))),
             account,
             amount,
             other: if amount < 0 { payee } else { payer },

@@ -4,7 +4,9 @@ use vatkeep_sdk::{Arguments, granted, prelude::*, serde::de::IgnoredAny};
 
 use crate::{
     A_WHILE, BankCalls, Centre, EscrowCalls, HubCalls, LedgerCalls, Netted, OPENING, Page, Scheme, Side,
-    Window, connect, fate, open_ledger, order, order_to,
+    Window, connect,
+    cores::{ACCOUNT, Cores},
+    fate, open_ledger, order, order_to,
 };
 
 const SECRET: &str = "secret";
@@ -67,6 +69,12 @@ impl Mole {
     /// Its answer is just short of the most that a message may have.
     pub fn find_all(&self, _lists: Vec<Bytes>) -> Vec<Bytes> {
         vec![vec![0; (2 << 20) - 8].into()]
+    }
+
+    /// Asks a bank for a payment's details, by its true terms. Returns whether it got them.
+    pub async fn fetch(_this: Ref<Self>, at: String, bank: String, letter: Bytes) -> Result<bool> {
+        let reply: Bytes = granted::<Any>(&at, "hub").call("relay", (bank, letter)).await?;
+        Ok(postcard::from_bytes::<Vec<Option<Bytes>>>(&reply).expect("a bank packed it")[0].is_some())
     }
 
     pub async fn act(_this: Ref<Self>, at: String, method: usize, seed: u64) -> Result<Learnt> {
@@ -206,4 +214,40 @@ fn a_members_own_vat_changes_and_learns_only_what_is_its_own() {
         );
     }
     assert!(answered > 150, "{answered}");
+}
+
+/// Whoever reads the escrow's outcomes knows a payment's terms. In the second run, the member pays an open offer on those.
+#[test]
+fn a_member_that_knows_a_payments_terms_gets_no_details_of_it() {
+    const FETCH: u8 = 3;
+    let mut reference = None;
+    for _ in 0..2 {
+        let world = crate::World::new();
+        let (mut cores, [kernel]) = (Cores::new(&world), world.kernels());
+        let (centre, mole) = (cores.scheme.centre, world.deploy::<Mole>(kernel, "bank", run, ()));
+        let own = connect(centre.escrow, "mole", open_ledger(&world, cores.scheme.directory, kernel, "EUR"));
+        centre.hub.admit("mole", kernel.address_of("bank")).wait().unwrap();
+        let order = crate::Order { account: 1, ..cores.order("p", "Bo", 100) };
+        let paying = cores.scheme.banks[0].pay(&order);
+        world.run();
+        if reference.is_some() {
+            let legs = vec![crate::Leg::new(own, 1, -100), crate::Leg::new(centre.tellers[1], ACCOUNT, 100)];
+            centre
+                .escrow
+                .settle(crate::Settlement { reference, ..crate::Settlement::new("p", legs) })
+                .wait()
+                .unwrap();
+        } else {
+            assert_eq!(fate(cores.finish(paying)), "committed");
+        }
+        assert_eq!(cores.look_up(1, "p"), [(crate::State::Committed, order.details)]);
+        reference = centre.escrow.outcomes(None, None, None).wait().unwrap().rows.remove(0).reference;
+        let half = |at: usize| u64::from_str_radix(&reference.as_ref().unwrap()[at..at + 16], 16).unwrap();
+        let terms = (order.account, order.amount, (half(0), half(16)), order.deadline.unwrap());
+        for (bank, direction) in [("south", 0_u8), ("north", 1)] {
+            let letter = postcard::to_stdvec(&(FETCH, vec![("p", terms, direction)], true)).unwrap();
+            let lent = mole.fetch(centre.kernel.address_of("hub"), bank, Bytes::from(letter));
+            assert_eq!(lent.wait(), Ok(false), "{bank}");
+        }
+    }
 }
