@@ -140,6 +140,9 @@ pub struct Bank {
     /// Those of them that one may have had.
     #[map(name = "unanswered")]
     unanswered: Map<String, ()>,
+    /// The history in which a presenting of each first failed.
+    #[map(name = "failed_in")]
+    failed_in: Map<String, u64>,
     /// The answers that calls have yet to take, for each of those that is being presented.
     #[map(name = "presentings")]
     presentings: Map<String, Vec<Promise<RequestState>>>,
@@ -420,6 +423,7 @@ impl Vat for Bank {
             addresses: Map::new(),
             unpresented: Map::new(),
             unanswered: Map::new(),
+            failed_in: Map::new(),
             presentings: Map::new(),
             pruned_requests: Map::new(),
             paying_banks: Map::new(),

@@ -11,7 +11,7 @@ use super::{
     log,
     orders::{check_terms, other_terms, paid_and_pruned},
     queue::check_deadline,
-    sendings::{IdState, id_state},
+    sendings::{IdState, did_not_run, id_state},
     switch,
 };
 use crate::{
@@ -295,14 +295,20 @@ impl Bank {
             None => true,
             Some(Ok(_)) => Some(*it) != own,
             Some(Err(error)) => {
-                (!is_refusal(&error)).then(|| self.unanswered.insert(id, &()));
+                (!is_refusal(&error) && !did_not_run(&error)).then(|| self.unanswered.insert(id, &()));
                 false
             }
         });
         (!others.is_empty()).then(|| self.presentings.insert(id, &others)).is_some()
     }
 
+    /// By a presenting that has failed. A history that is lost may have repeated one.
+    fn may_have_arrived(&self, id: &str) -> bool {
+        self.unanswered.contains(id) || self.failed_in.get(id).is_some_and(|it| it != incarnation())
+    }
+
     fn end_presenting(&mut self, id: &str) -> Option<()> {
+        self.failed_in.remove(id);
         self.presentings.remove(id);
         self.unanswered.remove(id);
         self.unpresented.remove(id)
@@ -342,14 +348,14 @@ impl Bank {
                 self.end_request(id, if self.is_paid(request) { RequestState::Paid } else { *state });
             }
             Err(error) if !is_lasting(error) || self.sent_before(request)?.is_none() => {
-                if self.unpresented.contains(id) {
-                    self.unanswered.insert(id, &());
+                if self.unpresented.contains(id) && !self.failed_in.contains(id) {
+                    self.failed_in.insert(id, &incarnation());
                 }
                 return Err(error.clone());
             }
             Err(_) if has_others => return Err(crate::under_way(id)),
             // These are not the word of the payer's bank.
-            Err(error) if self.unanswered.contains(id) && has_code(error, &["no_bank", "not_allowed"]) => {
+            Err(error) if self.may_have_arrived(id) && has_code(error, &["no_bank", "not_allowed"]) => {
                 return Err(crate::under_way(id));
             }
             Err(error) if self.withdraw_request(id) => {

@@ -240,6 +240,29 @@ fn a_request_that_an_expelled_bank_may_have_keeps_its_id() {
     assert_eq!([ask(&terms), ask(&other)], ["later: under_way", "error: id_used"]);
 }
 
+/// Unless a history that is lost may have taken it to a bank, which the hub has since expelled.
+#[test]
+fn a_request_that_reached_no_bank_while_the_hub_was_away_frees_its_id() {
+    for is_restored in [false, true] {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        let terms = request("x", 10, scheme.in_an_hour());
+        let ask =
+            |terms: &Request| scheme.banks[1].request(terms).wait().map_or_else(code, |_| "taken".into());
+        world.cut(scheme.kernels[1], scheme.centre.kernel);
+        scheme.centre.hub.expel("north").wait().unwrap();
+        assert_eq!(ask(&terms), "later: unavailable");
+        world.advance(A_WHILE);
+        scheme.restore(&scheme.back_up(if is_restored { SOUTH } else { 0 }));
+        world.heal();
+        world.advance(3 * A_WHILE);
+        let other = Request { payer: "cy@west".into(), ..terms.clone() };
+        let expected =
+            if is_restored { ["later: under_way", "error: id_used"] } else { ["error: no_bank", "taken"] };
+        assert_eq!([ask(&terms), ask(&other)], expected);
+    }
+}
+
 /// Its payer's bank is expelled, or its own moves to a hub that the payer's has not joined.
 #[test]
 fn a_repeat_that_is_refused_frees_no_id_while_the_first_is_on_its_way() {
