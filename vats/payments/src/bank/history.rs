@@ -14,10 +14,10 @@ pub(super) use taking::Entry;
 use vatkeep_sdk::prelude::*;
 use walks::{Runs, Walk};
 
-use super::{Bank, THE_BANK, parse_cursor};
+use super::{Bank, Payment, THE_BANK, parse_cursor};
 use crate::{
     Page, SLICE_ROWS, digest, heard,
-    messages::Side,
+    messages::{Outcome, Side},
     refusal,
     shelf::{Shelf, merge},
 };
@@ -47,6 +47,14 @@ pub struct Line {
     /// If a restore lost its time, so that `at` is a guess: the earliest and the latest that it can have had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub between: Option<(Time, Time)>,
+}
+
+impl Line {
+    /// For a debit. `amount` is that of all its settlement's debits of the account.
+    pub(super) fn into_payment(self, amount: i64) -> Option<Payment> {
+        let payment = Payment::new((self.account, self.id?), self.payee?, amount, self.reference).ok()?;
+        Some(Payment { outcome: Outcome::Committed, ..payment })
+    }
 }
 
 #[record]
@@ -148,6 +156,9 @@ pub struct History {
     /// The first number of some lines on the shelf, by the time of the last of them.
     #[map(name = "spans")]
     spans: Map<Time, u64>,
+    /// The payee and the end of each return that no order keeps. Each stays for ever, as its ID does at the ledger.
+    #[map(name = "past_returns")]
+    past_returns: Map<(u64, String), (Side, Outcome)>,
     #[section]
     #[serde(default, rename = "shelf")]
     shelf: Shelf,
@@ -387,6 +398,22 @@ impl History {
     /// The same, of the parts with this number that return any payer's payment.
     pub(super) fn ids_of_part(&self, stem: &str, number: u32, account: u64, most: usize) -> Vec<String> {
         self.paged_parts(&format!("{stem}{number}"), account).chain(self.ids_apart(stem)).take(most).collect()
+    }
+
+    /// For a payment that has ended. Only a return is kept.
+    pub(super) fn keep_if_return(this: Ref<Self>, Payment { account, id, payee, outcome, .. }: &Payment) {
+        if id.starts_with(super::returns::PREFIX) {
+            this.update(|it| it.past_returns.insert(&(*account, id.clone()), &(payee.clone(), *outcome)));
+        }
+    }
+
+    pub(super) fn past_returns<'a>(
+        &'a self,
+        account: u64,
+        stem: &'a str,
+    ) -> impl Iterator<Item = (String, (Side, Outcome))> + 'a {
+        let all = self.past_returns.iter_from(&(account, stem.to_owned()));
+        all.map_while(move |((its, id), end)| (its == account && id.starts_with(stem)).then_some((id, end)))
     }
 
     fn ids_apart(&self, root: &str) -> impl Iterator<Item = String> {

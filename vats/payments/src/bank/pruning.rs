@@ -4,7 +4,7 @@
 
 use vatkeep_sdk::prelude::*;
 
-use super::{Bank, Note, OrderKey, log::State};
+use super::{Bank, History, Note, OrderKey, log::State};
 use crate::{SLICE_ROWS, messages::Outcome};
 
 /// The IDs of a queued payment's notes, in their order, and the latest deadline that they give.
@@ -46,7 +46,9 @@ impl Bank {
     }
 
     fn prune_order(&mut self, key: &OrderKey, serial: u64) {
-        let is_paid = self.orders.get(key).is_some_and(|it| it.payment.outcome == Outcome::Committed);
+        let ended = self.orders.get(key).map(|it| it.payment).filter(|it| it.outcome.is_final());
+        let is_paid = ended.as_ref().is_some_and(|it| it.outcome == Outcome::Committed);
+        ended.inspect(|it| History::keep_if_return(self.history, it));
         self.forget_order(key);
         if !self.orders.contains(key)
             && let Some(Noted { ids, deadline }) = self.noted.remove(key)

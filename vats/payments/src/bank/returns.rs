@@ -211,15 +211,19 @@ impl Bank {
         };
         let paid = self.history.read(|it| it.ids_of_part(&stem, part.unwrap_or(1), *account, most));
         let all = self.ids_sent(*account, &stem, most).into_iter().chain(paid);
-        for id in all.filter(is_others).take(MOST_ALIKE) {
+        let present = all.filter(is_others).take(MOST_ALIKE).filter_map(|id| {
+            let end =
+                self.state_of(&(*account, id.clone())).payment().map(|it| (it.payee.clone(), it.outcome));
+            Some((id, end?))
+        });
+        let past = self.history.read(|it| Vec::from_iter(it.past_returns(*account, &stem).take(most)));
+        for (id, (payee, outcome)) in present.chain(past.into_iter().filter(|it| is_others(&it.0))) {
             let why = format!("`{id}` returns one of several payments under that ID; give the `payer`");
             // Long IDs may share a stem.
-            let is_of_this_id = |it: &&Payment| {
-                let root =
-                    || root_for(payment, &super::Line { payer: Some(it.payee.clone()), ..credit.clone() });
-                payment.len() + 4 <= SHOWN_ID_BYTES || root().is_some_and(|root| it.id.starts_with(&root))
-            };
-            match self.state_of(&(*account, id)).payment().filter(is_of_this_id).map(|it| it.outcome) {
+            let root = || root_for(payment, &super::Line { payer: Some(payee), ..credit.clone() });
+            let is_of_this_id =
+                payment.len() + 4 <= SHOWN_ID_BYTES || root().is_some_and(|root| id.starts_with(&root));
+            match is_of_this_id.then_some(outcome) {
                 Some(Outcome::Committed) => return Err(refusal(PAID_BEFORE, why)),
                 Some(Outcome::Pending) => return Err(for_now("under_way", why)),
                 Some(Outcome::Refunded) => bail!("{why}"),

@@ -94,9 +94,7 @@ impl Bank {
     fn paid_by_lines(&self, key: &OrderKey) -> Option<Payment> {
         let mut debits = self.history.read(|history| history.lines_of(&key.1, key.0, Kind::Debits));
         let amount = debits.iter().try_fold(0_i64, |sum, line| sum.checked_sub(line.amount))?;
-        let line = debits.pop()?;
-        let payment = Payment::new(key.clone(), line.payee?, amount, line.reference).ok()?;
-        Some(Payment { outcome: Outcome::Committed, ..payment })
+        debits.pop()?.into_payment(amount)
     }
 
     /// A payment that has ended for good.

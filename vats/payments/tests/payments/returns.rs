@@ -1,4 +1,7 @@
-use crate::*;
+use crate::{
+    cores::{ACCOUNT, Cores},
+    *,
+};
 
 fn part(part: u32, amount: i64) -> Return {
     Return {
@@ -314,12 +317,66 @@ fn a_bank_that_has_only_their_lines_knows_every_part() {
     }
 }
 
+/// The first return is plain or has details, is paid or refunded, and may be known only by its line.
+#[test]
+fn a_repeat_with_no_payer_returns_no_later_payment_once_its_first_return_is_pruned() {
+    for case in 0..12 {
+        let (has_details, is_long, fault) = (case & 1 == 1, case & 2 == 2, case / 4);
+        let world = World::new();
+        let mut cores = Cores::new(&world);
+        let Scheme { banks: [north, _, west], ledgers, .. } = cores.scheme;
+        let (id, account) =
+            ("x".repeat(if is_long { 110 } else { 1 }), if has_details { ACCOUNT } else { 1 });
+        let give = |cores: &mut Cores, id: &str, payer| {
+            let deadline = Some(world.now() + A_WHILE);
+            let terms = Return { payment: id.into(), account, payer, deadline, ..part(1, 0) };
+            fate(cores.finish(cores.scheme.banks[1].return_payment(terms)))
+        };
+        let order = |cores: &Cores, id: &str| match has_details {
+            true => Order { account: 1, ..cores.order(id, "Bo", 100) },
+            false => order(id, "bo@south", 100),
+        };
+        assert_eq!(fate(cores.finish(north.pay(order(&cores, &id)))), "committed");
+        cores.check();
+        let backups = cores.scheme.back_up(if fault == 1 { SOUTH } else { 0 });
+        (fault == 2).then(|| ledgers[0].freeze(1, None).wait().unwrap());
+        assert_eq!(
+            give(&mut cores, &id, None),
+            ["committed", "committed", "refunded frozen"][fault],
+            "{case}"
+        );
+        cores.scheme.restore(&backups);
+        cores.check();
+        cores.scheme.prune_bank(1);
+        let parts = cores.books[1].core.returns(&id, None).wait().unwrap().parts;
+        let shown = Vec::from_iter(parts.iter().map(|it| (it.state, &it.bank[..])));
+        assert_eq!(shown, Vec::from_iter(has_details.then_some((State::TooOld, "north"))), "{case}");
+        let alike = format!("{id}y");
+        for id in [&id, &alike] {
+            assert_eq!(fate(cores.finish(west.pay(order(&cores, id)))), "committed");
+        }
+        let repeat = give(&mut cores, &id, None);
+        assert!(
+            repeat == "error: paid_before" || fault == 2 && repeat.contains("`payer`"),
+            "{case}: {repeat}"
+        );
+        assert_eq!(give(&mut cores, &alike, None), "committed", "{case}");
+        assert_eq!(
+            give(&mut cores, &id, Some(Side { ledger: "west".into(), account: 1 })),
+            "committed",
+            "{case}"
+        );
+    }
+}
+
 #[test]
 #[should_panic = "the repeat has returned another payment"]
-fn known_issue_a_repeat_with_no_payer_returns_a_later_payment_once_its_first_return_is_pruned() {
-    let world = World::new();
-    let scheme = Scheme::new(&world);
+fn known_issue_a_repeat_with_no_payer_returns_a_later_payment_if_an_earlier_bank_pruned_its_first_return() {
+    let world = crate::left_by_0_6::sandboxed();
+    let cores = Cores::with_earlier(&world, 1);
+    let scheme = &cores.scheme;
     for payer in [0, 2] {
+        (payer == 2).then(|| cores.upgrade(1));
         scheme.pay(payer, "x", "bo@south", 100);
         _ = scheme.banks[1].return_payment(part(1, 0)).wait();
         scheme.prune_bank(1);

@@ -103,9 +103,13 @@ async fn own_if_gone(bank: Ref<Bank>, id: &str) -> Result<Option<CorePayment>> {
         return Ok(None);
     }
     let is_gone = id_state(bank, key).await? != IdState::Unused && !is_known();
-    let entry =
-        Entry { terms: Terms { account, ..Terms::default() }, state: State::TooOld, ..Entry::default() };
-    Ok(is_gone.then(|| entry.show(name, None)))
+    Ok(is_gone.then(|| stand_in(name, String::new())))
+}
+
+/// For one that this bank paid, or may have, and whose terms it lacks.
+fn stand_in(name: &Name, bank: String) -> CorePayment {
+    let terms = Terms { account: name.2, ..Terms::default() };
+    Entry { bank, terms, state: State::TooOld, ..Entry::default() }.show(name, None)
 }
 
 pub(super) async fn returns_of(
@@ -117,6 +121,7 @@ pub(super) async fn returns_of(
     check_text("an ID", id, MAX_ID_BYTES)?;
     let (this, history) = (clearing(bank), incarnation());
     catch_up(bank).await?;
+    let mut pruned = Vec::new();
     let names = match payer {
         Some(_) => {
             let terms = Return { payment: id.to_owned(), account, payer, ..Return::default() };
@@ -129,16 +134,22 @@ pub(super) async fn returns_of(
         None => {
             let most = 2 * MOST_PARTS as usize;
             let alike = this.read(|it| Vec::from_iter(it.entries.beginning_with(&stem(id)).take(most + 1)));
-            if alike.len() > most {
+            let lines = bank.read(|it| it.history);
+            let past = lines.read(|it| Vec::from_iter(it.past_returns(account, &stem(id)).take(most + 1)));
+            if alike.len().max(past.len()) > most {
                 return Err(refusal(
                     "too_large",
                     "too many returns are of payments under that ID; give the payer",
                 ));
             }
+            for (id, (payee, _)) in past {
+                let name = (id, 0, account);
+                pruned.extend((!alike.contains(&name)).then(|| stand_in(&name, payee.ledger)));
+            }
             Vec::from_iter(alike.into_iter().filter(|it| (it.1, it.2) == (0, account)))
         }
     };
-    let parts = list(this, names, Vec::new()).await?;
+    let parts = list(this, names, pruned).await?;
     if history != incarnation() {
         return Err(crate::for_now("unavailable", "the bank was restored meanwhile"));
     }

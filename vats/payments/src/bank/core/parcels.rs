@@ -10,7 +10,11 @@ use super::{
     letters::{self, Letter},
     pack, unpack,
 };
-use crate::{SLICE_ROWS, bank::Bank, for_now, has_code, is_lasting};
+use crate::{
+    SLICE_ROWS,
+    bank::{Bank, History},
+    for_now, has_code, is_lasting,
+};
 
 const LOST: Alarm = Alarm::new(
     "details_lost",
@@ -165,7 +169,7 @@ impl Clearing {
     }
 
     /// Deletes some parcels whose payments have all ended, with those. Returns whether it has come to the end.
-    fn prune_parcels(&mut self, before: Time) -> bool {
+    fn prune_parcels(&mut self, history: Ref<History>, before: Time) -> bool {
         let (after, mut old, mut count) = (self.passed.take(), Vec::new(), 0);
         let mut last = None;
         for (key, names) in self.parcels_after(after).sliced().take_while(|(key, _)| key.0 < before) {
@@ -188,7 +192,10 @@ impl Clearing {
         for (key, entries) in &old {
             self.forgotten = self.forgotten.max(key.0);
             self.parcels.set_many([(key, None::<Bytes>)]);
-            for (name, _) in entries {
+            for (name, entry) in entries {
+                if direction(name) == Direction::Out {
+                    History::keep_if_return(history, &entry.payment(name));
+                }
                 self.entries.remove(name);
                 self.unlist(name);
             }
@@ -216,8 +223,9 @@ fn subject((id, high, low): &Name) -> String {
 impl Bank {
     /// Returns whether there was nothing to delete.
     pub(in crate::bank) fn prune_details(&self, before: Time) -> bool {
-        self.clearing()
-            .update(|it| it.prune_rows(before) && it.counts.prune(before) && it.prune_parcels(before))
+        self.clearing().update(|it| {
+            it.prune_rows(before) && it.counts.prune(before) && it.prune_parcels(self.history, before)
+        })
     }
 }
 

@@ -6,7 +6,7 @@ use vatkeep_sdk::prelude::*;
 
 use super::paged::Seen;
 use crate::{
-    bank::{Bank, core::Booked, payrolls::payroll_of, requests},
+    bank::{Bank, History, core::Booked, payrolls::payroll_of, requests, returns},
     companion::Rows,
     messages::Side,
 };
@@ -92,7 +92,12 @@ impl Bank {
         let rows = Vec::from_iter(rows.map(|(line, _)| (line.line(), line.escrow)));
         self.see_rows_paid(rows.iter().map(|(line, escrow)| (line, *escrow)));
         let orders = self.orders.get_many(debits().map(|(line, id)| (line.account, id.to_owned())));
-        for ((line, _), order) in debits().zip(orders) {
+        for ((line, id), order) in debits().zip(orders) {
+            if order.is_none() && id.starts_with(returns::PREFIX) {
+                line.line()
+                    .into_payment(line.amount.saturating_neg())
+                    .inspect(|it| History::keep_if_return(self.history, it));
+            }
             if order.is_some_and(|it| !it.payment.outcome.is_final()) {
                 self.see_order_paid(&line.line());
             }
