@@ -45,7 +45,9 @@ class Driver:
         threading.Thread(target=self.listen, daemon=True).start()
 
     def listen(self):
-        for number, value, failure in map(loads, self.process.stdout):
+        # One that is killed may leave half a line.
+        whole = (line for line in self.process.stdout if line.endswith(b"\n"))
+        for number, value, failure in map(loads, whole):
             if failure:
                 self.answers[number].set_exception(Failed(failure, value))
             else:
