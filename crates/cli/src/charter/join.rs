@@ -97,9 +97,10 @@ impl Join {
         let client = &self.client(operator).await?;
         let ledger = self.ledger(operator, client, charter).await?;
         let bank = root(operator, "bank", vatkeep_vats::BANK, json!([ledger])).await?;
-        let mandates = crate::paging::vat_rows(client, ledger, "mandates").await?;
         let mut used =
             BTreeSet::from_iter(network::mandates_of(client, ledger, hubs).await?.into_iter().map(|it| it.1));
+        // Only now has a restored ledger its log. Until then it lists the terms of its backup.
+        let mandates = crate::paging::vat_rows(client, ledger, "mandates").await?;
         // What a member may pay in for the asking is no hub's mandate.
         let may_debit = |it: &&Value| it["terms"]["debit"] != json!([]);
         used.retain(|name| {
