@@ -4,4 +4,4 @@
 - **Cause:** Any error that may pass marked the request as one that a payer's bank may have, even if that presenting later proved not to have run.
 - **Fix:** Only a presenting's own end marks it. After a restore the earlier rule holds, since the lost history may have presented it again.
 - **Test:** `a_request_that_reached_no_bank_while_the_hub_was_away_frees_its_id`, in `requests.rs`.
-- **Cost:** A row for each such request, until it is presented or withdrawn.
+- **Cost:** The row that [a move](restored-bank-freed-a-request.md) needs too.

@@ -24,6 +24,8 @@ pub(super) struct Moves {
     /// Those up to this one may be at a hub that the bank has left.
     #[serde(default, rename = "left_behind")]
     left_behind: u64,
+    #[serde(default, rename = "count")]
+    pub count: u64,
 }
 
 #[record]
@@ -41,6 +43,7 @@ impl Bank {
         others.iter().filter(|it| **it != hub).for_each(|it| self.other_hubs.insert(it, &()));
         if self.hub.replace(hub.clone()).is_some_and(|before| before != hub) {
             self.moves.last = Some(Moment::now());
+            self.moves.count += 1;
             self.moves.bell.ring();
             self.moves.left_behind = if self.review.has_ended() { self.moves.inherited } else { self.serial };
         }

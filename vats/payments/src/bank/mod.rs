@@ -140,9 +140,9 @@ pub struct Bank {
     /// Those of them that one may have had.
     #[map(name = "unanswered")]
     unanswered: Map<String, ()>,
-    /// The history in which a presenting of each first failed.
-    #[map(name = "failed_in")]
-    failed_in: Map<String, u64>,
+    /// The history in which each that is unpresented was made, and how often the bank had moved by then.
+    #[map(name = "made_in")]
+    made_in: Map<String, (u64, u64)>,
     /// The answers that calls have yet to take, for each of those that is being presented.
     #[map(name = "presentings")]
     presentings: Map<String, Vec<Promise<RequestState>>>,
@@ -423,7 +423,7 @@ impl Vat for Bank {
             addresses: Map::new(),
             unpresented: Map::new(),
             unanswered: Map::new(),
-            failed_in: Map::new(),
+            made_in: Map::new(),
             presentings: Map::new(),
             pruned_requests: Map::new(),
             paying_banks: Map::new(),

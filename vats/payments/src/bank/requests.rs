@@ -245,7 +245,7 @@ impl Bank {
             }
         }
         self.check_informed()?;
-        self.unpresented.insert(id, &());
+        self.mark_unpresented(id);
         let status = self.open_request(this, request);
         self.record(&log::of_request(id));
         Ok(status)
@@ -268,7 +268,7 @@ impl Bank {
     ) {
         let id = &request.id;
         if !self.pruned_requests.contains(id) && (!self.sent.contains(id) || self.unpresented.contains(id)) {
-            self.unpresented.insert(id, &());
+            self.mark_unpresented(id);
             self.unanswered.insert(id, &());
             self.open_request(this, request);
         }
@@ -302,13 +302,23 @@ impl Bank {
         (!others.is_empty()).then(|| self.presentings.insert(id, &others)).is_some()
     }
 
-    /// By a presenting that has failed. A history that is lost may have repeated one.
-    fn may_have_arrived(&self, id: &str) -> bool {
-        self.unanswered.contains(id) || self.failed_in.get(id).is_some_and(|it| it != incarnation())
+    /// Whether a presenting that has failed, or one of a lost history, may have reached the payer's bank, or may yet.
+    fn may_arrive_despite(&self, id: &str, refusal: &Error) -> bool {
+        let (history, moves) = self.made_in.get(id).unwrap_or((incarnation(), 0));
+        // Only that bank's own word speaks for those, and only if they went through the same hub.
+        (self.unanswered.contains(id) || history != incarnation())
+            && (has_code(refusal, &["no_bank", "not_allowed"]) || moves != self.moves.count)
+    }
+
+    fn mark_unpresented(&mut self, id: &str) {
+        if !self.unpresented.contains(id) {
+            self.made_in.insert(id, &(incarnation(), self.moves.count));
+        }
+        self.unpresented.insert(id, &());
     }
 
     fn end_presenting(&mut self, id: &str) -> Option<()> {
-        self.failed_in.remove(id);
+        self.made_in.remove(id);
         self.presentings.remove(id);
         self.unanswered.remove(id);
         self.unpresented.remove(id)
@@ -348,16 +358,10 @@ impl Bank {
                 self.end_request(id, if self.is_paid(request) { RequestState::Paid } else { *state });
             }
             Err(error) if !is_lasting(error) || self.sent_before(request)?.is_none() => {
-                if self.unpresented.contains(id) && !self.failed_in.contains(id) {
-                    self.failed_in.insert(id, &incarnation());
-                }
                 return Err(error.clone());
             }
             Err(_) if has_others => return Err(crate::under_way(id)),
-            // These are not the word of the payer's bank.
-            Err(error) if self.may_have_arrived(id) && has_code(error, &["no_bank", "not_allowed"]) => {
-                return Err(crate::under_way(id));
-            }
+            Err(error) if self.may_arrive_despite(id, error) => return Err(crate::under_way(id)),
             Err(error) if self.withdraw_request(id) => {
                 self.record(&log::of_request(id));
                 return Err(error.clone());

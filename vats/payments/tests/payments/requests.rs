@@ -304,3 +304,41 @@ fn a_payers_bank_that_lacks_the_alias_frees_no_id_while_an_old_hub_has_the_reque
     world.advance(Duration::from_secs(5));
     assert_eq!(code(south.request(&first).wait().unwrap_err()), "error: no_alias");
 }
+
+/// The backup is from before the request or from while it waited at the old hub, or the vat is deployed anew.
+#[test]
+fn a_bank_that_has_lost_a_presenting_frees_no_id_while_an_old_hub_may_have_it() {
+    for (fault, moves) in (0..3).flat_map(|it| [(it, true), (it, false)]) {
+        let world = World::new();
+        let mut scheme = Scheme::new(&world);
+        let first = Request { payer: "al@north".into(), ..request("fee", 100, scheme.in_an_hour()) };
+        scheme.banks[1].check_payee("ann@north", None).wait().unwrap();
+        let mut backups = scheme.back_up(SOUTH);
+        world.cut(scheme.centre.kernel, scheme.kernels[0]);
+        _ = scheme.banks[1].request(&first);
+        world.advance(Duration::from_secs(1));
+        if fault == 1 {
+            backups = scheme.back_up(SOUTH);
+        }
+        if fault < 2 {
+            world.restore(scheme.kernels[1], &backups[0].1);
+        } else {
+            let (kernel, ledger) = (scheme.kernels[1], scheme.ledgers[1].reference());
+            world.admin(kernel, vatkeep_testkit::admin::Command::Terminate { vat: "bank".into() }).unwrap();
+            scheme.banks[1] = world.deploy::<Bank>(kernel, "bank", bank::run, (ledger,));
+        }
+        world.advance(Duration::from_secs(3));
+        if moves {
+            scheme.move_to_a_spare_hub();
+        } else {
+            world.heal();
+            world.advance(A_WHILE);
+        }
+        let ask =
+            |terms: &Request| scheme.banks[1].request(terms).wait().map_or_else(code, |_| "taken".into());
+        let answers = [ask(&first), ask(&Request { payer: "cy@west".into(), ..first })];
+        let expected =
+            if moves { ["later: under_way", "error: id_used"] } else { ["error: no_alias", "taken"] };
+        assert_eq!(answers, expected, "{fault}");
+    }
+}
