@@ -209,15 +209,22 @@ impl Bank {
             id[stem.len()..].strip_suffix(&ending).is_some_and(|whose| whose.len() == 16)
                 && root.as_ref().is_none_or(|root| !id.starts_with(root))
         };
-        let paid = self.history.read(|it| it.ids_of_part(&stem, part.unwrap_or(1), *account, most));
-        let all = self.ids_sent(*account, &stem, most).into_iter().chain(paid);
-        let present = all.filter(is_others).take(MOST_ALIKE).filter_map(|id| {
-            let end =
-                self.state_of(&(*account, id.clone())).payment().map(|it| (it.payee.clone(), it.outcome));
-            Some((id, end?))
+        let sent = self.ids_sent(*account, &stem, most);
+        let (paid, past) = self.history.read(|it| {
+            let past = Vec::from_iter(it.past_returns(*account, &stem).take(most));
+            (it.ids_of_part(&stem, part.unwrap_or(1), *account, most), past)
         });
-        let past = self.history.read(|it| Vec::from_iter(it.past_returns(*account, &stem).take(most)));
-        for (id, (payee, outcome)) in present.chain(past.into_iter().filter(|it| is_others(&it.0))) {
+        let is_cut_short = [sent.len(), paid.len(), past.len()].iter().any(|it| *it >= most);
+        let mut all = BTreeMap::from_iter(sent.into_iter().chain(paid).map(|id| (id, None)));
+        all.extend(past.into_iter().map(|(id, end)| (id, Some(end))));
+        all.retain(|id, _| is_others(id));
+        let mut unchecked = all.len();
+        for (id, end) in all.into_iter().sliced() {
+            unchecked -= 1;
+            let present = || Some(self.state_of(&(*account, id.clone())).payment()?.clone());
+            let Some((payee, outcome)) = end.or_else(|| present().map(|it| (it.payee, it.outcome))) else {
+                continue;
+            };
             let why = format!("`{id}` returns one of several payments under that ID; give the `payer`");
             // Long IDs may share a stem.
             let root = || root_for(payment, &super::Line { payer: Some(payee), ..credit.clone() });
@@ -230,6 +237,10 @@ impl Bank {
                 _ => {}
             }
         }
+        ensure!(
+            !is_cut_short && unchecked == 0,
+            "too many returns have IDs like this one's; give the `payer`"
+        );
         Ok(())
     }
 

@@ -369,6 +369,43 @@ fn a_repeat_with_no_payer_returns_no_later_payment_once_its_first_return_is_prun
     }
 }
 
+/// They are of one ID at many accounts, or of long IDs that begin alike.
+#[test]
+fn no_number_of_like_returns_hides_the_one_that_a_repeat_is_of() {
+    for (count, is_long, is_restored) in
+        [(60, false, true), (60, true, false), (230, true, false), (230, true, true)]
+    {
+        let world = World::new();
+        let scheme = Scheme::new(&world);
+        scheme.ledgers[1].open_accounts(100, count, 0, None).wait().unwrap();
+        let payments = || {
+            (0..count)
+                .map(|it| if is_long { (format!("{it:k>110}"), 100) } else { ("rent".to_owned(), 100 + it) })
+        };
+        let pay_all = |bank: usize| {
+            for (nth, (id, account)) in (1000..).zip(payments()) {
+                scheme.ledgers[bank].open_accounts(nth, 1, 1, None).wait().unwrap();
+                let order = Order { account: nth, ..order_to(&id, "south", account, 1) };
+                assert_eq!(fate(scheme.banks[bank].pay(order).wait()), "committed");
+            }
+            world.advance(A_WHILE);
+        };
+        let returned = || {
+            let give = |(payment, account)| {
+                scheme.banks[1].return_payment(Return { payment, account, ..part(1, 0) })
+            };
+            payments().filter_map(|it| give(it).wait().ok()).count() as u64
+        };
+        pay_all(0);
+        let (between, backups) = (world.now(), scheme.back_up(if is_restored { SOUTH } else { 0 }));
+        assert_eq!(returned(), count);
+        scheme.restore(&backups);
+        pay_all(2);
+        while !scheme.banks[1].prune(between).wait().unwrap() {}
+        assert_eq!(returned(), 0, "{count}, {is_long}, {is_restored}");
+    }
+}
+
 #[test]
 #[should_panic = "the repeat has returned another payment"]
 fn known_issue_a_repeat_with_no_payer_returns_a_later_payment_if_an_earlier_bank_pruned_its_first_return() {
