@@ -31,7 +31,10 @@ mod standing_by;
 mod trying;
 mod voting_out;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use raft::{
     RaftState, RawNode, StateRole,
@@ -143,6 +146,8 @@ pub(crate) struct Running {
     health: health::Health,
     race: racing::Race,
     /// What is left of one that this copy holds. See `trying`.
+    /// The last entries that were added in a row for a race.
+    probes: Range<u64>,
     trial_ticks: u64,
     /// Those that trials have added since the kernel last wrote.
     trial_entries: u64,
@@ -253,6 +258,7 @@ impl Running {
             health: Default::default(),
             race: Default::default(),
             trial_ticks: 0,
+            probes: 0..0,
             trial_entries: 0,
             traffic: Default::default(),
             idling: Default::default(),

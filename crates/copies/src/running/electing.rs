@@ -35,6 +35,9 @@ const MOST_BEATS: u64 = LEASE_TICKS as u64 * BEATS_PER_TICK;
 const RETRY_BEATS: u64 = 2 * BEATS_PER_TICK;
 /// A candidate waits for its votes twice as long each time, up to this many doublings, since voters must sync first.
 const MOST_DOUBLINGS: u64 = 3;
+/// One save of a ballot may take this many times as long as another, and up to this much longer than twice as long.
+const SAVE_FACTOR: u64 = 8;
+const MOST_SPARE_BEATS: u64 = 200 * BEATS_PER_TICK;
 
 #[derive(Default)]
 pub(super) struct Watch {
@@ -150,13 +153,19 @@ impl Running {
                 self.watch.stand_at_beat += (2 * own_us).max(3 * theirs_us) / context.beat_us();
             }
         }
+        // A voter is silent while it saves. To ask again would throw its vote away, and could win nothing without it.
+        if self.node.raft.state == StateRole::Candidate && self.unheard_beats(context) >= 2 * RETRY_BEATS {
+            self.watch.stand_at_beat = self.watch.stand_at_beat.max(context.beat + RETRY_BEATS);
+        }
     }
 
-    /// For a new leader, if longer than usual. Each follower is silent while it saves that it follows this one, for about
-    /// as long as it was over its vote.
+    /// For a new leader, if longer than usual. Each follower is silent while it saves that it follows this one, as it
+    /// was over its vote.
     pub(super) fn first_lease_beats(&self, context: &Context) -> Option<u64> {
-        let beats = 2 * self.watch.election_us / context.beat_us();
-        (beats > RETRY_BEATS && !self.node.raft.commit_to_current_term()).then_some(MOST_BEATS + beats)
+        let beats = self.watch.election_us / context.beat_us();
+        let save_beats = (SAVE_FACTOR * beats).min(2 * beats + MOST_SPARE_BEATS);
+        (2 * beats > RETRY_BEATS && !self.node.raft.commit_to_current_term())
+            .then_some(MOST_BEATS + save_beats)
     }
 
     /// At each beat.

@@ -164,7 +164,9 @@ impl Running {
         } else if !health.has_hung {
             let (stuck_lag, lag) = (health.stalled_beats.min(health.stuck_beats), health.outpaced_beats);
             self.probe_if_due(stuck_lag, least_hung_beats);
-            self.probe_if_due(lag, hung_beats);
+            if !self.syncs_only_probes() {
+                self.probe_if_due(lag, hung_beats);
+            }
         }
         self.await_followers();
     }

@@ -76,7 +76,15 @@ impl Running {
         if is_due && self.race.heats.keys().any(is_done) {
             self.race.probed_at_beats = lag_beats;
             self.probe();
+            let first = if self.probes.end == last + 1 { self.probes.start } else { last + 1 };
+            self.probes = first..self.node.raft.raft_log.last_index() + 1;
         }
+    }
+
+    /// Whether this leader has nothing to sync but such entries. To time that sync with more would never end.
+    pub(super) fn syncs_only_probes(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        self.probes.start <= log.persisted + 1 && self.probes.end == log.last_index() + 1
     }
 
     /// And last.

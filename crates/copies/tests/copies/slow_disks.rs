@@ -90,3 +90,55 @@ fn a_leader_reads_old_entries_only_in_a_job() {
     });
     assert_eq!(world.status(behind).checkpoints_received, 0);
 }
+
+#[test]
+fn a_voter_whose_saves_take_uneven_times_costs_an_election_no_second_term() {
+    each_seed(60, |seed| {
+        let mut world = World::of(2 + seed % 2, seed);
+        let (old, least_us) = (world.leader(), world.rng.u64(200_000..1_200_000));
+        // Its syncs may have been quick until now, so that no copy knows what to expect.
+        for copy in world.wanted.clone() {
+            world.machine(copy).sync_us = if seed % 4 < 2 { least_us / 4 } else { 2000 };
+        }
+        world.reading = false;
+        world.run_ms(4000);
+        let (term, is_alone, until_us) =
+            (world.status(old).term, world.rng.bool(), world.now_us + 60_000_000);
+        if seed % 2 == 1 {
+            world.power_off(old);
+        } else {
+            world.core(old).hand_over(None).unwrap();
+        }
+        while [0, old].contains(&world.leader()) && world.now_us < until_us {
+            for copy in world.wanted.clone() {
+                let is_slow = !is_alone || copy == if seed % 2 == 1 { 3 } else { old };
+                world.machine(copy).ballot_us = u64::from(is_slow) * world.rng.u64(least_us..6 * least_us);
+            }
+            world.run_ms(2);
+        }
+        assert_eq!(world.status(world.leader()).term, term + 1, "{least_us} us: {:?}", world.notes);
+    });
+}
+
+#[test]
+fn an_idle_leader_whose_syncs_are_slower_than_its_followers_stops_adding_entries() {
+    each_seed(20, |seed| {
+        let mut world = World::of(2 + seed % 2, seed);
+        let (leader, sync_ms) = (world.leader(), world.rng.u64(600..1900));
+        world.reading = false;
+        world.run_ms(1000);
+        // No other copy may take over.
+        for copy in world.wanted.clone().into_iter().filter(|&copy| copy != leader) {
+            world.core(copy).watch_certificate(true);
+        }
+        let mut indexes = Vec::new();
+        for round in 0..20 {
+            (world.reading, world.machine(leader).disk_hangs) = (round == 0, true);
+            world.run_ms(sync_ms);
+            world.machine(leader).disk_hangs = false;
+            world.run_ms(2);
+            indexes.push(world.status(leader).last_index);
+        }
+        assert_eq!((world.leader(), indexes[3]), (leader, indexes[19]));
+    });
+}
