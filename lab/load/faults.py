@@ -46,6 +46,7 @@ KINDS = {
     "restores": ["restore"] * 3,
     "joint": ["joint"] * 3,
     "upgrade": [],
+    "rollbacks": [],
     "none": [],
 }
 CHOSEN = [kind for family in FAMILIES for kind in KINDS[family]]
