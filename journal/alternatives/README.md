@@ -38,6 +38,7 @@ git -C ../trial apply "$PWD/journal/alternatives/PATCH"
 | [light-members.patch](light-members.patch) | `b4b13c85` | Fewer messages between a small member's copies | [light-members](../light-members.md) |
 | [matched-instructions.patch](matched-instructions.patch) | `23bb6eae` | Settlement by matched instructions | [protocols](../protocols.md) |
 | [module-size/shared-heads.patch](module-size/shared-heads.patch) | `16cf7ab5` | The codec's heads out of line | [module-size](../module-size.md) |
+| [no-stop-token.patch](no-stop-token.patch) | `e1b57e87` | Two voters that never go on after a clean stop without the third | [the lapsing token](../bugs/stop-token-outlived-a-run-elsewhere.md) |
 | [no-suspects.patch](no-suspects.patch) | `d50c6f84` | No tracing of cycles, to measure its cost | [figures-0.3.0](../figures-0.3.0.md) |
 | [numbered-holds.patch](numbered-holds.patch) | `7109e7cb` | Holds as numbers, and not objects | [settlement-redesign](../settlement-redesign.md) |
 | [outcomes-under-keys.patch](outcomes-under-keys.patch) | `388d7573` | Each outcome under its idempotency key | [keys](../keys.md) |

@@ -645,7 +645,7 @@ impl Core {
     }
 
     /// One of two voters that stops cleanly leaves this in its store. An image of that disk has it too, so it proves
-    /// something only if it is kept in the machine's memory, for the next process alone.
+    /// something only if it is kept in the machine's memory, for the next process alone, and only for a moment.
     pub fn stop_token(&self) -> Option<u64> {
         self.context.stop_token
     }

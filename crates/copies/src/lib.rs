@@ -55,8 +55,9 @@ pub struct Config {
     pub incarnation_to_end: Option<u64>,
     /// This process has served from the store until now, as the kernel's only copy.
     pub trusted: bool,
-    /// See [`Core::stop_token`]. The owner must have made sure that no later process can be given it too.
-    pub stop_token: Option<u64>,
+    /// A [`Core::stop_token`], and the microseconds since that stop began, by a clock that counts a machine's sleep.
+    /// The owner must have made sure that no later process can be given it too.
+    pub stop_token: Option<(u64, u64)>,
     /// The leader sends a heartbeat every two ticks, and a follower stands after 11 without one. Under traffic they count
     /// in beats, which are a quarter as long.
     pub tick_us: u64,

@@ -63,6 +63,8 @@ pub(crate) struct Link {
     /// A third copy, and the latest stamp that this one is said to have had for it.
     pub said: (u64, Stamp),
     pub heard_at_beat: Option<u64>,
+    /// When its present session was first heard.
+    pub met_at_tick: Option<u64>,
     /// When anything last came from it, even part of a long message. A stale one shows only that it does not hear us.
     pub stirred_at_tick: u64,
     /// When this copy, as its leader, last sent it anything that shows so.
@@ -143,6 +145,7 @@ impl Link {
         }
         (self.ours.met, self.ours.exchanges) = (self.ours.met + 1, 0);
         (self.theirs, self.came_back_with) = (envelope.stamp, None);
+        self.met_at_tick = Some(beat / BEATS_PER_TICK);
         (self.notice_taken, self.clocks_us, self.kept_pledge) = (0, None, self.parting.take());
         Verdict::NewSession
     }

@@ -23,6 +23,16 @@ pub(crate) struct Members {
     pub guard: Option<Guard>,
     /// The format that is in force from this entry on. Earlier programs write none.
     pub format: u32,
+    pub tokens: Tokens,
+}
+
+/// Whether two voters may leave [tokens](crate::Core::stop_token), and whether any that they have left may be good.
+#[derive(Clone, Copy, PartialEq, Eq, Default, Serialize, Deserialize)]
+pub(crate) enum Tokens {
+    #[default]
+    None,
+    Allowed,
+    Lapsing,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,8 +66,8 @@ pub(crate) enum Pairing {
 
 impl Members {
     pub fn decode(data: &[u8]) -> Result<Self> {
-        // Earlier releases wrote up to two fields fewer.
-        postcard::from_bytes(&[data, &[0; 2]].concat())
+        // Earlier releases wrote up to three fields fewer.
+        postcard::from_bytes(&[data, &[0; 3]].concat())
             .map_err(|_| Error::Damaged("its list of copies is malformed".into()))
     }
 
@@ -181,6 +191,11 @@ impl History {
     /// At the end of the log.
     pub fn format(&self) -> u32 {
         self.last().format.max(SHARED_FORMAT)
+    }
+
+    /// At the end of the log.
+    pub fn tokens(&self) -> Tokens {
+        self.last().tokens
     }
 
     /// And the log holds no change to them.

@@ -28,6 +28,7 @@ mod reserve;
 mod screening;
 mod sparing;
 mod standing_by;
+mod stop_tokens;
 mod trying;
 mod voting_out;
 
@@ -145,9 +146,9 @@ pub(crate) struct Running {
     has_near_follower: bool,
     health: health::Health,
     race: racing::Race,
-    /// What is left of one that this copy holds. See `trying`.
     /// The last entries that were added in a row for a race.
     probes: Range<u64>,
+    /// What is left of one that this copy holds. See `trying`.
     trial_ticks: u64,
     /// Those that trials have added since the kernel last wrote.
     trial_entries: u64,
@@ -257,8 +258,8 @@ impl Running {
             has_near_follower: false,
             health: Default::default(),
             race: Default::default(),
-            trial_ticks: 0,
             probes: 0..0,
+            trial_ticks: 0,
             trial_entries: 0,
             traffic: Default::default(),
             idling: Default::default(),
@@ -297,8 +298,7 @@ impl Running {
 
     pub fn leave(mut self, context: &mut Context) -> Option<Leaving> {
         let pledge = self.pledge().filter(|_| !self.disk_has_hung())?;
-        let is_voting_pair = self.history.pairing() != Pairing::None && context.config.wanted.len() > PAIR;
-        let stop_token = is_voting_pair.then(|| context.rng.u64(..));
+        let stop_token = self.may_leave_token(context).then(|| context.rng.u64(..));
         self.store()
             .save_ballot(encode(&Ballot { stop: Stop::Pledged(pledge), stop_token, ..self.saved }))
             .ok()?;
@@ -311,12 +311,6 @@ impl Running {
     fn bears_out(&self, pledge: &Pledge) -> bool {
         let is_own = !self.store().is_empty() && !self.store().is_copied();
         is_own && [Stop::Unnoted, Stop::Pledged(*pledge)].contains(&self.saved.stop)
-    }
-
-    /// This store is just as the last process left it, and that had joined.
-    fn is_as_left(&self, context: &Context) -> bool {
-        context.config.stop_token.is_some_and(|token| self.saved.stop_token == Some(token))
-            && matches!(self.saved.stop, Stop::Pledged(pledge) if self.bears_out(&pledge))
     }
 
     pub fn may_erase(&self) -> bool {

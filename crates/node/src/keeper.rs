@@ -16,7 +16,7 @@ use crate::{
     connect::listen,
     mailbox::Input,
     shared::{Shared, lock},
-    stop_note::StopNote,
+    stop_note::{self, StopNote},
 };
 
 /// Dropping one that is alone waits for the disk work in progress. One with copies is dropped only as the process ends.
@@ -188,8 +188,9 @@ impl Drop for Keeper {
     /// While the carrier is still there.
     fn drop(&mut self) {
         if let Self::WithCopies { copies, stop_note, .. } = self {
+            let began_us = stop_note::now_us();
             if let Some((token, note)) = copies.leave().zip(stop_note.as_ref()) {
-                note.leave(token);
+                note.leave(token, began_us);
             }
             // A disk that hangs must not keep the process.
             std::mem::forget(copies.clone());

@@ -23,6 +23,6 @@ impl Running {
         let next = self.history.current.voting_out(absent, &context.config.wanted)?;
         let partner = next.voters.iter().copied().find(|&copy| copy != context.config.this)?;
         let agrees = self.links.get(&partner)?.past()?.absent == Some(absent);
-        (agrees && self.is_within(LAG_TICKS, context, partner)).then_some(next)
+        (agrees && self.is_within(LAG_TICKS, context, partner)).then(|| self.allowing_tokens(next))
     }
 }

@@ -98,6 +98,8 @@ fn a_voter_that_has_stopped_cleanly_repairs_the_other_with_no_checkpoint_and_no_
             _ => {}
         }
         world.stop(kept);
+        // So that its token lasts as long as a real one.
+        world.absent_ticks = 1200;
         [kept, lost].into_iter().for_each(|copy| world.start(copy));
         world.confirm_more();
         world.heal();
@@ -532,4 +534,62 @@ fn known_issue_one_of_two_voters_that_goes_back_with_its_memory_and_an_empty_dis
     world.swap_disk(partner, SimDisk::new(1));
     [leader, partner].into_iter().for_each(|copy| world.start(copy));
     world.run_ms(8000);
+}
+
+#[test]
+fn a_token_that_a_copy_has_left_on_another_machine_loses_nothing_that_three_voters_confirmed() {
+    each_seed(150, |seed| {
+        let mut world = hasty(seed, 200);
+        let (leader, [partner, third]) = (world.leader(), world.followers());
+        let (moved, lost) = if seed % 2 == 0 { (leader, partner) } else { (partner, leader) };
+        world.power_off(third);
+        await_voters(&mut world, 2);
+        world.run_ms(300);
+        // The stop may come at any step of the third's return, and the other voter's last words may be lost.
+        if seed % 3 > 0 {
+            world.start(third);
+            world.run_until("it had rejoined", |world| world.status(leader).copies[third as usize - 1].sound);
+            let ms = world.rng.u64(..150);
+            world.run_ms(ms);
+            world.rng.bool().then(|| world.cuts.push((lost, moved)));
+            let ms = world.rng.u64(..60);
+            world.run_ms(ms);
+        }
+        world.stop(moved);
+        let (token, image) = (world.machine(moved).stop_token.take(), world.machine(moved).disk.image());
+        if world.rng.u8(..3) == 0 {
+            world.swap_disk(moved, SimDisk::new(seed));
+        }
+        world.heal();
+        world.reading = false;
+        world.run_ms(100);
+        world.power_off(third);
+        world.swap_disk(moved, image);
+        world.swap_disk(lost, SimDisk::new(seed));
+        world.run_ms(20);
+        (world.machine(moved).stop_token, world.reading) = (token, true);
+        [moved, lost].into_iter().for_each(|copy| world.start(copy));
+        world.assert_nothing_is_confirmed_for_ms(5000);
+    });
+}
+
+#[test]
+fn a_token_lasts_for_ten_seconds_and_a_restart_of_a_voter_keeps_the_third_out_for_fifteen() {
+    let mut world = World::with_seed(1);
+    let (leader, [partner, third]) = (world.leader(), world.followers());
+    world.power_off(third);
+    world.run_ms(62_000);
+    for (away_ms, waiting_for) in [(8000, vec![]), (10_000, vec![third])] {
+        world.confirm_more();
+        world.power_off(partner);
+        world.stop(leader);
+        world.run_ms(away_ms);
+        [leader, partner].into_iter().for_each(|copy| world.start(copy));
+        world.run_ms(1000);
+        assert_eq!(world.status(leader).waiting_for, waiting_for);
+    }
+    world.start(third);
+    assert!(world.confirm_more() < 1000);
+    let ms = world.run_until("it voted", |world| world.voters(leader).len() == 3);
+    assert!((13_000..15_000).contains(&ms), "{ms} ms");
 }

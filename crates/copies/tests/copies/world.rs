@@ -111,8 +111,8 @@ pub struct Machine {
     pub bytes_sent_to: u64,
     link_free_at_us: u64,
     kernel_steps: u64,
-    /// In its memory.
-    stop_token: Option<u64>,
+    /// In its memory, with the time of that stop.
+    pub stop_token: Option<(u64, u64)>,
     inbox: Vec<Bytes>,
     jobs: [Option<(u64, Job)>; 3],
     kernel: Option<Kernel>,
@@ -310,7 +310,8 @@ impl World {
         let mut config = Config { message_bytes: 1024, ..Config::new(copy, self.wanted.clone()) };
         config.absent_ticks = self.absent_ticks;
         config.format = self.machine(copy).format;
-        config.stop_token = self.machine(copy).stop_token.take();
+        config.stop_token =
+            self.machine(copy).stop_token.take().map(|(token, at_us)| (token, self.now_us - at_us));
         change(&mut config);
         let options =
             Options { kept_log_bytes: self.kept_log_bytes, upkeep_us: self.upkeep_us, ..Options::tiny() };
@@ -335,7 +336,7 @@ impl World {
     pub fn stop(&mut self, copy: u64) {
         if self.machine(copy).core.is_some() {
             self.core(copy).leave();
-            self.machine(copy).stop_token = self.core(copy).stop_token();
+            self.machine(copy).stop_token = self.core(copy).stop_token().zip(Some(self.now_us));
             let machine = self.machine(copy);
             (machine.paused, machine.kernel) = (false, None);
             self.step();
@@ -354,6 +355,8 @@ impl World {
     /// The machine goes back, with its memory, to how it is in a world of the same seed that has run for less long.
     pub fn resume(&mut self, copy: u64, mut snapshot: World) {
         self.machines.insert(copy, snapshot.machines.remove(&copy).unwrap());
+        let unseen_us = self.now_us.saturating_sub(snapshot.now_us);
+        self.machine(copy).stop_token.iter_mut().for_each(|(_, at_us)| *at_us += unseen_us);
     }
 
     /// The kernel at this copy reads a page that is damaged.
