@@ -21,10 +21,10 @@ const BLIND_STEP: u64 = 16;
 /// While acts keep coming, as when many escrows connect, each page waits this long for more.
 const LINGER: Duration = Duration::from_millis(25);
 
-/// So many counterparties are asked whether the store is too old, and have so long to answer.
+/// So many counterparties are asked whether the store is too old.
 const MOST_ASKED: usize = 16;
-const AGE_PATIENCE: Duration = Duration::from_secs(2);
 const TOO_OLD: &str = "it has pruned settlements that this store lacks; restore a newer backup";
+const TOO_OLD_HERE: &str = "this store is too old for that party, which shares it; restore a newer backup";
 
 const STRUCK: &str = "its log has been pruned of what this store lacks; restore a newer backup";
 
@@ -399,18 +399,13 @@ impl Turn {
 
     /// An epoch may come to give up every newer backup, so a store that is known to be too old asks for none.
     async fn check_age<R: Role>(self, this: Ref<R>, party: Ref<Party>) -> Result<()> {
-        let (ties, answers): (Vec<Tie>, Vec<Promise<bool>>) = this.read(|role| {
-            let excused = party.read(Party::excused);
-            let ties = role.ties(None).into_iter().filter(|(tie, _)| !excused.contains(&tie.0));
-            ties.filter_map(|(tie, _)| role.ask_if_pruned(&tie).map(|it| (tie, it))).take(MOST_ASKED).unzip()
-        });
-        _ = timeout(AGE_PATIENCE, join_all(&answers)).await;
+        let objector = objector(this, party).await;
         self.check(party)?;
-        let Some(nth) = answers.iter().position(|it| it.settled() == Some(Ok(true))) else { return Ok(()) };
-        party.update(|party| party.wait(&ties[nth], TOO_OLD, false));
+        let Some(tie) = objector else { return Ok(()) };
+        party.update(|party| party.wait(&tie, if is_here(&tie.0) { TOO_OLD_HERE } else { TOO_OLD }, false));
         bail!(
             "it is not asked for an epoch while this store is too old for {}; `open_without` that gives up every newer backup",
-            ties[nth].0
+            tie.0
         )
     }
 
@@ -486,6 +481,27 @@ impl Turn {
         }
         Ok(())
     }
+}
+
+/// A counterparty for which the store is too old.
+async fn objector<R: Role>(this: Ref<R>, party: Ref<Party>) -> Option<Tie> {
+    let (mut ties, answers): (Vec<Tie>, Vec<Promise<bool>>) = this.read(|role| {
+        let excused = party.read(Party::excused);
+        let is_heeded = |tie: &Tie| !excused.contains(&tie.0);
+        let ties = role.ties(None).into_iter().filter(|(tie, _)| is_heeded(tie));
+        let asked = ties.filter_map(|(tie, _)| role.ask_if_pruned(&tie).map(|it| (tie, it))).take(MOST_ASKED);
+        asked.chain(role.ask_neighbours(MOST_ASKED).into_iter().filter(|(tie, _)| is_heeded(tie))).unzip()
+    });
+    _ = timeout(R::AGE_PATIENCE, join_all(&answers)).await;
+    answers.iter().position(|it| it.settled() == Some(Ok(true))).map(|nth| ties.swap_remove(nth))
+}
+
+/// For a party at this kernel. A backup has them both, so that one's epoch would give up the store that this one needs.
+pub(crate) async fn is_too_old<R: Role>(this: Ref<R>) -> Result<bool> {
+    ensure!(vatkeep_sdk::caller().is_some_and(|it| is_here(&it)), "only a vat of its own kernel may ask");
+    this.update(notice);
+    let party = this.read(R::party);
+    Ok(!party.read(Party::is_listening) && objector(this, party).await.is_some())
 }
 
 /// Late acts have been done, but a fetched one may have undone them.

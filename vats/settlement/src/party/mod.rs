@@ -14,7 +14,9 @@ mod strike;
 mod tentative;
 mod waits;
 
-pub(crate) use consult::{Turn, consult_anew, enrol, notice, record_again, roll, take_turn, trust_operator};
+pub(crate) use consult::{
+    Turn, consult_anew, enrol, is_too_old, notice, record_again, roll, take_turn, trust_operator,
+};
 pub use gifts::Deed;
 pub(crate) use gifts::{
     Gift, Kind, LACKS_LOG, Rank, draw_deed, era, give, id_of, new_deed, revive, revive_sketch, revoke_id,
@@ -48,6 +50,8 @@ pub(crate) type Tie = (String, String);
 /// The root of an escrow or a ledger.
 pub(crate) trait Role: Object {
     type Act: Serialize + DeserializeOwned + From<Gift> + From<Note>;
+    /// How long it waits to hear that its store is too old. An escrow's ledgers may have to ask others.
+    const AGE_PATIENCE: Duration;
 
     fn party(&self) -> Ref<Party>;
     /// Has [`take_turn`] called in a crank of its own.
@@ -70,6 +74,10 @@ pub(crate) trait Role: Object {
     fn ask_for_tries(&mut self, tie: &Tie, epoch: u64);
     /// Asks a counterparty whether it has pruned tries that this store lacks.
     fn ask_if_pruned(&self, tie: &Tie) -> Option<Promise<bool>>;
+    /// Asks up to so many counterparties at this kernel whether the store [is too old](is_too_old) for them.
+    fn ask_neighbours(&self, _most: usize) -> Vec<(Tie, Promise<bool>)> {
+        Vec::new()
+    }
 
     /// The party's stage has changed.
     fn review(&mut self);

@@ -285,6 +285,46 @@ fn an_escrow_and_the_ledger_beside_it_take_a_backup_of_a_later_epoch_after_two_t
     assert!(!recovery(market.escrow).open && !recovery(market.ledgers[0]).open);
 }
 
+/// The escrow may have many ledgers, and an escrow that has not pruned may be away. Either party's operator may insist.
+#[test]
+fn a_store_that_is_too_old_for_the_ledger_beside_an_escrow_gives_up_no_newer_one() {
+    for seed in seeds(0..24) {
+        let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new());
+        let own = crate::beside::beside(&world);
+        let (other, idle, [ledger, west]) = (own.spare(), own.spare(), own.ledgers);
+        let more = (0..[0, 120][random.usize(..2)]).map(|it| (format!("a{it}"), west.reference().cast()));
+        assert_eq!(own.escrow.connect_all(more.collect::<Vec<_>>()).wait(), Ok(Vec::new()));
+        let old = back_up(&world, &[own.hub]);
+        other.pay("x", 1);
+        own.pay("y", 1);
+        let new = back_up(&world, &[own.hub]);
+        let [hub, here] = [other.hub.address_of("escrow"), own.hub.address_of("ledger")];
+        other.escrow.keep_for(0).wait().unwrap();
+        let end = other.escrow.outcomes(None, None, None).wait().unwrap().next.unwrap();
+        while !other.escrow.prune(&end).wait().unwrap().done {}
+        random.bool().then(|| world.cut(own.hub, idle.hub));
+        restore(&world, &old);
+        world.heal();
+        assert_waits(ledger, &hub, "restore a newer backup");
+        match seed % 3 {
+            0 => {
+                restore(&world, &new);
+                assert_eq!([recovery(own.escrow).waits_for, recovery(ledger).waits_for], [[], []], "{seed}");
+                own.pay("z", 1);
+                assert_eq!(own.balances(), [OPENING - 3, OPENING + 3]);
+                continue;
+            }
+            1 => ledger.open_without(&hub).wait().unwrap(),
+            _ => {
+                assert_waits(own.escrow, &here, "restore a newer backup");
+                own.escrow.open_without(&here).wait().unwrap();
+            }
+        }
+        world.advance(A_WHILE);
+        assert_eq!([recovery(own.escrow).open, recovery(ledger).open], [true, seed % 3 == 1], "{seed}");
+    }
+}
+
 #[test]
 fn a_closed_ledger_that_has_reported_to_a_restored_escrow_has_given_up_newer_backups() {
     let world = World::new();

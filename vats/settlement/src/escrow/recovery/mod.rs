@@ -251,6 +251,7 @@ impl Restoration {
 
 impl Role for Escrow {
     type Act = Act;
+    const AGE_PATIENCE: Duration = Duration::from_millis(2500);
 
     fn party(&self) -> Ref<Party> {
         self.helpers().0
@@ -358,6 +359,15 @@ impl Role for Escrow {
         let standing = Some(self.links.get(name).standing).filter(|it| !it.is_gone && !it.is_stranger)?;
         let gap = standing.gap.or(self.recovery.gaps.get(name)).unwrap_or(self.counts.admitted);
         Some(vatkeep_sdk::granted::<LedgerAgent>(address, party::GRANT).has_pruned(name, gap))
+    }
+
+    fn ask_neighbours(&self, most: usize) -> Vec<(Tie, Promise<bool>)> {
+        let links = self.links.after(None).sliced();
+        let beside = links.filter(|(_, it)| party::is_here(&it.address) && !it.standing.is_gone);
+        let ask = |(name, link): (String, Link)| {
+            (link.tie(&name), vatkeep_sdk::granted::<LedgerAgent>(&link.address, party::GRANT).is_too_old())
+        };
+        beside.take(most).map(ask).collect()
     }
 
     fn ask_for_tries(&mut self, (_, name): &Tie, floor: u64) {

@@ -65,6 +65,11 @@ impl LedgerAgent {
         })
     }
 
+    /// Whether it has been restored, and an escrow has pruned what it lacks.
+    pub async fn is_too_old(this: Ref<Self>) -> Result<bool> {
+        party::is_too_old(this.read(|agent| agent.ledger)).await
+    }
+
     /// `None` unless the calling escrow may debit the account.
     pub async fn id_state(
         this: Ref<Self>,

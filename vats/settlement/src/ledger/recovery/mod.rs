@@ -106,6 +106,7 @@ impl Restoration {
 
 impl Role for Ledger {
     type Act = Act;
+    const AGE_PATIENCE: Duration = Duration::from_secs(2);
 
     fn party(&self) -> Ref<Party> {
         self.helpers().0
