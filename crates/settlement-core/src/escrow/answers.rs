@@ -106,7 +106,15 @@ impl<T: Terms, P: DerefMut<Target = [Part]>> Attempt<T, P> {
                 }
                 let (is_repeat, pays) = (reason.kind() == Kind::RefundedBefore, self.terms.pays(part));
                 // A restored escrow takes the reason from a payer's ledger, so that must have the try's, and not its own.
-                let lacks_reason = pays && !is_repeat && self.is_unbarred_refund();
+                // So must a keeper, unless it is the only payer, since the others may be lost with the escrow.
+                let keeps_for_others = duties.keeps_refund
+                    && !self.has_when
+                    && (0..self.parts.len()).any(|it| it != part && self.terms.pays(it));
+                let lacks_reason = !(pays && is_repeat)
+                    && match self.end() {
+                        None => keeps_for_others,
+                        Some(_) => (pays || keeps_for_others) && self.is_unbarred_refund(),
+                    };
                 if is_repeat && pays {
                     self.explain(reason.clone());
                 }

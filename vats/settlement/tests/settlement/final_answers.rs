@@ -119,6 +119,32 @@ fn no_answer_about_an_id_is_taken_back() {
     assert!(seeds((0..100).chain([240, 303, 1009, 1049])).map(run).sum::<usize>() > 0);
 }
 
+/// Account 4 is empty. Each loss comes after the last recovery.
+#[test]
+fn a_refund_keeps_its_code_whoever_pays_beside_its_escrow_and_whichever_banks_are_lost() {
+    for seed in seeds(0..40) {
+        let (mut random, world) = (fastrand::Rng::with_seed(seed), World::new());
+        let market = crate::beside::beside(&world);
+        market.ledgers.iter().for_each(|it| _ = it.open_accounts(4, 1, 0, None).wait().unwrap());
+        let backups = back_up(&world, &market.banks);
+        let settle = |id: u32| {
+            let debits = (0..random.u8(1..3)).map(|_| (random.usize(..2), [1, 4][random.usize(..2)], -1));
+            let mut legs = Vec::from_iter(debits);
+            legs.push((random.usize(..2), [2, 9][random.usize(..2)], legs.len() as i64));
+            (market.exchange(&id.to_string(), &legs).wait().unwrap(), legs)
+        };
+        let said = Vec::from_iter((0..6).map(settle));
+        for _ in 0..3 {
+            world.run();
+            restore(&world, &backups[random.usize(..2)..][..1]);
+            for (status, legs) in &said {
+                let code = market.escrow.status(&status.id).wait().unwrap().unwrap().code;
+                assert_eq!(code, status.code, "seed {seed}: {legs:?}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_repeat_is_never_pending_again_while_its_escrow_recovers() {
     let world = World::new();

@@ -8,7 +8,7 @@ use vatkeep_settlement_core::escrow::Booking;
 
 use crate::{
     escrow::{
-        Escrow,
+        Escrow, Outcome,
         attempt::{Event, Try},
         links::Link,
         round::InHand,
@@ -120,7 +120,9 @@ impl Escrow {
             Booked::End { number, end: End::Refunded, .. }
             | Booked::Try { number, end: Some((End::Refunded, _)), .. } => {
                 let attempt = self.tries.get(number, &mut near)?;
-                let seal = attempt.seal_of_reason(number, attempt.part_at(ledger), &secret)?;
+                // A try that has finished no longer knows its keeper, so a code that has been said goes to any ledger.
+                let part = attempt.part_at(ledger).filter(|_| attempt.outcome() != Outcome::Refunded);
+                let seal = attempt.seal_of_reason(number, part, &secret)?;
                 (seal != NO_SEAL).then_some((number, Grounds::Escrows(seal)))
             }
             _ => None,
