@@ -164,6 +164,12 @@ fn wiped_and_restored_disks_are_recovered_with_exact_books() {
 }
 
 #[test]
+fn a_disk_is_put_back_only_once_its_backup_is_whole() {
+    let faults = [fault(1.5, "restore_old_disk", 1, "for_s = 0.2"), fault(1.5, "backup", 1, "")];
+    sound_drill(&workload("pass = { state_loss = true }", &faults.concat()));
+}
+
+#[test]
 fn a_wiped_disk_breaks_invariants_unless_the_workload_allows_for_it() {
     let report =
         drill_in(TempDir::new().unwrap().path(), &workload("", &fault(2.0, "wipe_disk", 0, "for_s = 0.2")));

@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures::future::{select_ok, try_join_all};
 use tokio::{
+    sync::watch,
     task::{JoinSet, block_in_place},
     time::{sleep, timeout},
 };
@@ -91,24 +92,35 @@ pub async fn watch_processes(site: Arc<Site>) {
 
 /// The set is empty once every fault has ended. A machine that starts late leaves out those that have begun.
 pub fn start(site: &Arc<Site>) -> JoinSet<()> {
-    let mut tasks = JoinSet::new();
+    let (mut tasks, mut due) = (JoinSet::new(), Vec::new());
     for (index, fault) in site.workload.faults.iter().map(|fault| fault.get_ref()).enumerate() {
         for (place, kernel) in site.workload.members(&fault.target).into_iter().enumerate() {
-            let (site, fault, at_s) =
-                (site.clone(), fault.clone(), fault.at_s + fault.stagger_s * place as f64);
+            let at_s = fault.at_s + fault.stagger_s * place as f64;
             let concerns_us = site.hosts(kernel)
                 || fault.kind == FaultKind::Move
                 || fault.kind.hits_links()
                 || fault.kind.amends_rosters()
-                || site.workload.loses_state(&fault);
+                || site.workload.loses_state(fault);
             if concerns_us && at_s + 1.0 > site.clock.now_s() {
-                tasks.spawn(async move {
-                    if let Err(error) = apply(&site, index, &fault, kernel, at_s).await {
-                        site.trouble(error.context(format!("{:?} of kernel {kernel} failed", fault.kind)));
-                    }
-                });
+                due.push((index, fault.clone(), kernel, at_s, watch::Sender::new(())));
             }
         }
+    }
+    // A backup may run late, and a process that is killed meanwhile would leave half an image.
+    let backups = due.iter().filter(|(_, fault, ..)| fault.kind == FaultKind::Backup);
+    let backups = Vec::from_iter(backups.map(|(_, _, kernel, at_s, end)| (*kernel, *at_s, end.subscribe())));
+    for (index, fault, kernel, at_s, end) in due {
+        let earlier = backups.iter().filter(|it| fault.kind.restarts() && it.0 == kernel && it.1 <= at_s);
+        let (site, earlier) = (site.clone(), Vec::from_iter(earlier.map(|(.., end)| end.clone())));
+        tasks.spawn(async move {
+            for mut end in earlier {
+                _ = end.changed().await;
+            }
+            if let Err(error) = apply(&site, index, &fault, kernel, at_s).await {
+                site.trouble(error.context(format!("{:?} of kernel {kernel} failed", fault.kind)));
+            }
+            drop(end);
+        });
     }
     tasks
 }
