@@ -2,9 +2,10 @@
 
 mod leader;
 
-use std::time::Instant;
+use std::time::Duration;
 
 use leader::{Leader, NULL};
+use rustix::time::{ClockId, clock_gettime};
 use vatkeep_abi::{
     CodeId, Deadline, Delivery, End, Fault, Handle, Host, Key, Level, MapId, Moment, ValueBuf, Vm,
 };
@@ -71,18 +72,26 @@ impl Vm for Chainer {
     }
 }
 
+/// By this thread's own time, which a crowded machine does not add to.
+fn time_of(work: impl FnOnce()) -> Duration {
+    let began = clock_gettime(ClockId::ThreadCPUTime);
+    work();
+    (clock_gettime(ClockId::ThreadCPUTime) - began).try_into().unwrap()
+}
+
 #[test]
 fn calls_to_the_head_of_a_long_chain_of_promises_do_not_each_walk_it() {
     let mut leader = Leader::new(Chainer, |checkpoint| checkpoint);
-    let (root, began) = (leader.deploy("chainer"), Instant::now());
-    leader.call(root, "begin a chain");
-    (0..100).for_each(|_| leader.call(root, "lengthen it"));
-    let (making, began) = (began.elapsed(), Instant::now());
+    let root = leader.deploy("chainer");
+    let making = time_of(|| {
+        leader.call(root, "begin a chain");
+        (0..100).for_each(|_| leader.call(root, "lengthen it"));
+    });
 
-    leader.call(root, "send");
+    let sending = time_of(|| leader.call(root, "send"));
 
     // One walk takes a small part of the making, and one for each call takes it dozens of times over.
-    assert!(began.elapsed() < 5 * making, "{:?} to send, and {making:?} to make", began.elapsed());
+    assert!(sending < 5 * making, "{sending:?} to send, and {making:?} to make");
     leader.begin_call(root, "end it");
     (0..10).for_each(|_| leader.turn());
     assert_eq!(leader.logged.len() as u64 + leader.kernel.status().queued, 1000);
