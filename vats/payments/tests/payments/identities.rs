@@ -220,16 +220,18 @@ fn a_cores_commits_add_up_to_its_balance_in_whatever_order_a_restore_brings_thei
             let made_up = Settlement { reference: reference.clone(), ..Settlement::new("p", legs) };
             through.escrow.settle(made_up).wait().unwrap();
         }
-        let mut calls = Vec::new();
+        let (mut calls, mut total) = (Vec::new(), 10);
         for id in 0..seed % 3 * 4 {
             let amounts = Vec::from_iter((0..random.u8(2..5)).map(|_| random.i64(1..4)));
-            let credits = amounts.iter().map(|it| Leg::new(names[random.usize(..2)], ACCOUNT, *it));
+            let picked = Vec::from_iter(amounts.iter().map(|_| random.usize(..2)));
+            let credits = amounts.iter().zip(&picked).map(|(it, name)| Leg::new(names[*name], ACCOUNT, *it));
+            let code = picked.iter().any(|it| *it != picked[0]).then_some(settlement::Cause::NotAllowed);
             let debit = Leg::new(centre.tellers[0], 1, -amounts.iter().sum::<i64>());
             let terms = Settlement::new(id.to_string(), credits.chain([debit.clone()]).collect());
-            calls.push((centre.escrow.settle(terms), -debit.amount));
+            calls.push((centre.escrow.settle(terms), code));
+            total -= code.map_or(debit.amount, |_| 0);
         }
-        let paid = calls.into_iter().map(|(call, sum)| call.wait().unwrap().code.map_or(sum, |_| 0));
-        let total = 10 + paid.sum::<i64>();
+        calls.into_iter().for_each(|(call, code)| assert_eq!(call.wait().unwrap().code, code, "seed {seed}"));
         assert_eq!(cores.check(), total, "seed {seed}");
         let before = std::mem::take(&mut cores.books[1].ends);
         world.cut(kernels[1], [centre, other][seed as usize % 2].kernel);
