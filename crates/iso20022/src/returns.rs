@@ -41,6 +41,10 @@ fn identity(references: &References) -> (bool, Option<&String>) {
     (references.transaction.is_some(), references.transaction.as_ref().or(references.message.as_ref()))
 }
 
+fn payer_of(first: &CorePayment) -> Party {
+    Party { ledger: first.bank.clone(), account: first.account }
+}
+
 fn in_doubt(part: u32) -> Refusal {
     let why = format!(
         "the bank has lost or pruned what part {part} of this payment's return was, so this may be a repeat"
@@ -56,7 +60,7 @@ impl Worker {
         if first.details.is_none() && (first.awaits_details || details.payee.account == NOT_PROVIDED) {
             return Err(lacks_message(&first, "name both accounts in `RtrChain` or `OrgnlTxRef`"));
         }
-        let payer = Party { ledger: first.bank.clone(), account: first.account };
+        let payer = payer_of(&first);
         let mut terms = Return {
             payment: first.id.clone(),
             account: self.account,
@@ -116,7 +120,7 @@ impl Worker {
             Some(first) if first.bank.is_empty() || first.state == State::Unknown => {
                 Err(Refusal::for_now("that payment is under way"))
             }
-            Some(first) if key.is_none() && claims.is_undated() => {
+            Some(first) if key.is_none() => {
                 self.check_repeats_no_other(transfer, &claims, &first).await.map(|()| first)
             }
             Some(first) => Ok(first),
@@ -128,28 +132,32 @@ impl Worker {
         }
     }
 
-    /// With no date it may have named another day's payment before: under an earlier header, or one that is pruned now.
+    /// It may have named another payment before, which is pruned now: another payer's under the same ID, or with no date, another day's.
     async fn check_repeats_no_other(
         &self,
         transfer: &Transfer<'_>,
         claims: &Claims<'_>,
         first: &CorePayment,
     ) -> Result<()> {
-        let days = claims.days().start().saturating_sub(REPEAT_DAYS)..=*claims.days().end();
-        let ids = days.flat_map(|day| claims.references.payment_ids(Day(day)));
-        let ids = Vec::from_iter(ids.filter(|id| *id != first.id));
-        let others = try_join_all(ids.iter().map(|id| self.core.returns(id))).await?;
-        let may_be_its = |part: &CorePayment| {
+        let earlier = if claims.is_undated() { REPEAT_DAYS } else { 0 };
+        let days = claims.days().start().saturating_sub(earlier)..=*claims.days().end();
+        let ids = Vec::from_iter(days.flat_map(|day| claims.references.payment_ids(Day(day))));
+        let all = try_join_all(ids.iter().map(|id| self.core.returns(id))).await?;
+        let bank = transfer.receiver(&self.settings.agents)?;
+        let may_be_its = |part: &&CorePayment| {
             let carried = Carried::of(part.details.as_ref());
             let own = carried.transfer(Kind::Return);
-            part.details.is_none()
-                || own.is_some_and(|it| identity(&it.references) == identity(&transfer.references))
+            bank.is_none_or(|it| it == part.bank)
+                && (part.details.is_none()
+                    || own.is_some_and(|it| identity(&it.references) == identity(&transfer.references)))
         };
-        let why = "it may repeat the return of another day's payment; give `OrgnlIntrBkSttlmDt` or the `key`";
-        match others.iter().flat_map(|it| &it.parts).any(may_be_its) {
-            true => Err(Refusal::new(409, "NARR", why)),
-            false => Ok(()),
+        let mut others = Vec::from_iter(all.iter().flat_map(|it| &it.parts).filter(may_be_its));
+        if !others.is_empty() {
+            let own = self.parts_of(&first.id, &payer_of(first)).await?.parts;
+            others.retain(|part| own.iter().all(|it| it.id != part.id));
         }
+        let why = "it may repeat the return of another payment; give the `key`, or `OrgnlIntrBkSttlmDt` and `InstdAgt`";
+        if others.is_empty() { Ok(()) } else { Err(Refusal::new(409, "NARR", why)) }
     }
 
     async fn parts_of(&self, id: &str, payer: &Party) -> Result<CoreReturns> {

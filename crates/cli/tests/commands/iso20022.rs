@@ -395,6 +395,32 @@ async fn a_return_that_gives_no_date_goes_by_its_own_and_not_by_the_day_on_which
 }
 
 #[tokio::test]
+async fn a_repeated_return_pays_back_no_other_banks_payment_whatever_is_pruned() {
+    let mut shop = Workshop::new();
+    let (_network, [north, south, west]) = banks(&mut shop).await;
+    let unaddressed =
+        RETURN.replace(&format!("<InstdAgt>{}</InstdAgt>", between(RETURN, "<InstdAgt>", "</InstdAgt>")), "");
+    assert_eq!(tokio::join!(north.post(PAYMENT), south.accept()).0, "200 ACSC");
+    south.has(4500).await;
+    assert_eq!(tokio::join!(south.post(&unaddressed), north.accept()).0, "200 ACSC");
+    // A prune goes by deadlines. The first takes the payment, and the second its return.
+    let id = south.at.call(format_args!("{} follow", south.core)).await["rows"][0]["id"].clone();
+    let returns = south.at.call(format_args!("{} returns '{id}'", south.core)).await;
+    let found = south.at.call(format_args!("{} look_up '{id}'", south.core)).await;
+    let both = [&found[0], &returns["parts"][0]];
+    let deadlines = both.map(|it| it["deadline"].as_i64().unwrap());
+    eventually("both have passed", async || jiff::Timestamp::now().as_millisecond() > deadlines[1] + 1).await;
+    let payment = PAYMENT.replace("NORTDEFF", "WESTIE2D");
+    assert_eq!(tokio::join!(west.post(&payment), south.accept()).0, "200 ACSC");
+    south.has(8500).await;
+    for deadline in deadlines {
+        while south.at.call(format_args!("bank prune {}", deadline + 1)).await != true {}
+        assert_eq!(south.post(&unaddressed).await, "409 NARR");
+    }
+    south.has(8500).await;
+}
+
+#[tokio::test]
 async fn a_cores_own_code_comes_as_it_was_given_and_no_restore_makes_its_offer_pending_again() {
     let mut shop = Workshop::new();
     let (_network, [mut north, south, _]) = banks(&mut shop).await;
