@@ -13,5 +13,7 @@
 - **A pacs.004 still did so** (an independent test, case payers/01): two banks paid under one `TxId`, and the first payment was pruned. The worker names the payer that it finds, so the bank's check did not run, and its own left out that ID.
   It now checks every return that has no key, against all payers' parts and the pruned ones. That is one more look-up for each identifier. The test is `a_repeated_return_pays_back_no_other_banks_payment_whatever_is_pruned`.
 - **Many like returns hid the first** (case payers/04): the check passed after 32 of other accounts or long IDs. It now goes through all that it has read, and asks for the `payer` if a list was cut short at 200. `no_number_of_like_returns_hides_the_one_that_a_repeat_is_of` failed before.
-- **What is left:** Returns that earlier code pruned, or whose lines a new bank vat never read (E40). The ledger has only their IDs' hashes, which cover a payer that the call does not name, so no record can be found.
+- **What those broke or missed** (an independent test, cases last-banks/03 and last-banks/01): Past 200, the repeat of a paid return was refused too, with no code. A part that has been sent now gets its answer.
+  And a return that earlier code had only as a recovered line left no row, so pruning that line now writes one: `a_return_that_an_earlier_bank_had_only_as_a_line_is_remembered`.
+- **What is left:** Returns that earlier code pruned, or that a new bank vat never read, or read under earlier code (E40). The ledger has only their IDs' hashes, which cover a payer that the call does not name, so no record can be found.
   By reading, also an ID of over 96 bytes whose payer the hub calls otherwise than the line did. And a pacs.004 with no date whose own is renewed by over ten days.

@@ -401,10 +401,14 @@ impl History {
     }
 
     /// For a payment that has ended. Only a return is kept.
-    pub(super) fn keep_if_return(this: Ref<Self>, Payment { account, id, payee, outcome, .. }: &Payment) {
-        if id.starts_with(super::returns::PREFIX) {
-            this.update(|it| it.past_returns.insert(&(*account, id.clone()), &(payee.clone(), *outcome)));
+    pub(super) fn keep_if_return(this: Ref<Self>, payment: &Payment) {
+        if payment.id.starts_with(super::returns::PREFIX) {
+            this.update(|it| it.keep_return(payment));
         }
+    }
+
+    fn keep_return(&mut self, Payment { account, id, payee, outcome, .. }: &Payment) {
+        self.past_returns.insert(&(*account, id.clone()), &(payee.clone(), *outcome));
     }
 
     pub(super) fn past_returns<'a>(
@@ -456,6 +460,11 @@ impl History {
                 && let Some(id) = line.id.clone()
             {
                 self.by_kind.remove(&((id.clone(), account), Kind::of(&line).digest(), number));
+                // Earlier code may have read it with no order.
+                if id.starts_with(super::returns::PREFIX) {
+                    let amount = line.amount.saturating_neg();
+                    line.into_payment(amount).inspect(|it| self.keep_return(it));
+                }
                 self.by_id.remove(&(id, account, number));
             }
             let latest = self.recovered.remove(&(account, number)).map_or(time, |it| it.until);

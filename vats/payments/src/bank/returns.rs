@@ -237,8 +237,12 @@ impl Bank {
                 _ => {}
             }
         }
+        // The repeat of a part that has been sent pays nothing more, and must be told how that stands.
+        let is_sent = |root: &String| {
+            self.state_of(&(*account, format!("{root}{}", part.unwrap_or(1)))).payment().is_some()
+        };
         ensure!(
-            !is_cut_short && unchecked == 0,
+            !is_cut_short && unchecked == 0 || root.as_ref().is_some_and(is_sent),
             "too many returns have IDs like this one's; give the `payer`"
         );
         Ok(())

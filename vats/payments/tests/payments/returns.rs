@@ -396,14 +396,34 @@ fn no_number_of_like_returns_hides_the_one_that_a_repeat_is_of() {
             };
             payments().filter_map(|it| give(it).wait().ok()).count() as u64
         };
+        scheme.pay(0, "early", "bo@south", 1);
+        world.advance(A_WHILE);
+        let early = world.now();
         pay_all(0);
         let (between, backups) = (world.now(), scheme.back_up(if is_restored { SOUTH } else { 0 }));
         assert_eq!(returned(), count);
         scheme.restore(&backups);
+        while !scheme.banks[1].prune(early).wait().unwrap() {}
+        assert_eq!(returned(), count, "each repeat has its answer");
         pay_all(2);
         while !scheme.banks[1].prune(between).wait().unwrap() {}
         assert_eq!(returned(), 0, "{count}, {is_long}, {is_restored}");
     }
+}
+
+#[test]
+fn a_return_that_an_earlier_bank_had_only_as_a_line_is_remembered() {
+    let world = crate::left_by_0_6::sandboxed();
+    let cores = Cores::with_earlier(&world, 1);
+    let (scheme, give) = (&cores.scheme, || fate(cores.scheme.banks[1].return_payment(part(1, 0)).wait()));
+    scheme.pay(0, "x", "bo@south", 100);
+    let backups = scheme.back_up(SOUTH);
+    assert_eq!(give(), "committed");
+    scheme.restore(&backups);
+    cores.upgrade(1);
+    scheme.prune_bank(1);
+    scheme.pay(2, "x", "bo@south", 100);
+    assert_eq!(give(), "error: paid_before");
 }
 
 #[test]
