@@ -273,6 +273,8 @@ fn pay_an_earlier_core_on_one_reference(between: Duration) {
                 order[back..].iter().for_each(|it| world.cut(kernels[1], it.kernel));
                 world.advance(A_WHILE);
             }
+            cores.work(25);
+            assert!(cores.books[1].total() <= total, "seed {seed}: a line was booked twice");
             assert_eq!((cores.check(), total), (total, 5 * centres.len() as i64), "seed {seed}");
         }
     }
@@ -284,7 +286,7 @@ fn a_core_that_is_older_than_its_banks_code_books_each_line_once_through_upgrade
 }
 
 #[test]
-#[should_panic = "left == right"]
+#[should_panic = "a line was booked twice"]
 fn known_issue_an_earlier_core_books_a_line_twice_if_two_of_one_time_come_back_in_the_other_order() {
     pay_an_earlier_core_on_one_reference(Duration::ZERO);
 }
