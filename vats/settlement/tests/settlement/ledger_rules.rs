@@ -633,6 +633,23 @@ fn known_issue_an_escrow_can_commit_a_hold_that_was_being_screened_in_a_backup()
     assert_eq!(ledger.balance(2).wait().unwrap().balance, OPENING, "the declined credit was made");
 }
 
+/// A webhook's key names no escrow for a credit whose payer is at the same ledger, so this one has that of the true payment.
+#[test]
+#[should_panic(expected = "it passes for a payment within the ledger")]
+fn known_issue_an_escrow_can_name_one_of_the_ledgers_own_accounts_as_a_credits_payer() {
+    let world = World::new();
+    let market = Enrolled::new(&world);
+    let (ledger, (_, stranger)) = (market.ledgers[0], market.stranger("escrow"));
+    ledger.accept_members(Some(100), None).wait().unwrap();
+    join(stranger, "own");
+    let payer = Some(Side { ledger: "east".into(), account: 1 });
+    send(stranger, &[reserve(1, Share { payer, ..share("a", 2, 5) }, Some(60_000))]);
+    send(stranger, &[end(1, End::Committed)]);
+    let line = ledger.statement(None, None).wait().unwrap().rows.pop().unwrap();
+    let [payer, payee] = [line.payer, line.payee].map(|it| it.map(|it| it.ledger));
+    assert!(line.amount != 5 || payer != payee, "it passes for a payment within the ledger");
+}
+
 /// The calls are those of a bank that gives up its order and forgets it, and is then upgraded.
 #[test]
 fn an_order_that_was_given_up_under_a_fast_clock_stays_so_when_its_ledger_takes_new_ones() {
