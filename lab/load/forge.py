@@ -128,9 +128,10 @@ class Record:
         self.events.append(op := self.op("balance_at", at_north) | read | fields)
         self.strike("same_backup", op | {"kernel": "north"})
 
-    def refuse_a_deadline(self, lead_ms: int = -3_600_000, is_repeat: bool = False) -> None:
-        paid = self.op("pay", by_core("committed"))
-        terms = paid["args"][0] | {"deadline": paid["wall"] + 500} | ({} if is_repeat else {"id": "forged"})
+    def refuse_a_deadline(self, lead_ms: int = -3_600_000, method: str = "pay", **changes: Any) -> None:
+        """With no changes, that of a repeat."""
+        paid = self.op(method, by_core("committed"))
+        terms = paid["args"][0] | {"deadline": paid["wall"] + 500} | changes
         later = {"key": "forged", "args": [terms], "t0": paid["t1"] + 1, "t1": paid["t1"] + 2}
         self.events.append(
             op := paid | later | {"body": threw("with details, a deadline is at most an hour away")}
@@ -278,10 +279,15 @@ def give_another_reason(record: Record) -> None:
     record.events.append(op | {"key": "forged", "body": {"result": result(op) | {"code": "expired"}}})
 
 
-def refuse_what_was_paid_in_doubt(record: Record) -> None:
-    record.refuse_a_deadline(is_repeat=True)
+def refuse_new_orders(record: Record) -> None:
+    record.refuse_a_deadline(id="forged")
+    record.refuse_a_deadline(method="return_payment", part=11)
+
+
+def refuse_what_was_paid_in_doubt(record: Record, method: str = "pay") -> None:
+    record.refuse_a_deadline(method=method)
     *earlier, refusal, _ = record.events
-    for op in (it for it in earlier if it.get("method") == "pay" and order_of(it) == order_of(refusal)):
+    for op in (it for it in earlier if it.get("method") == method and order_of(it) == order_of(refusal)):
         if op["t1"] < refusal["t0"]:
             op["body"] = threw("the hub has not answered", effect="in_doubt", data={"repeat": True})
         else:
@@ -317,9 +323,10 @@ SCHEME_FORGERIES = [
         "`answer` gives",
         lambda r: (it := r.op("answer"))["body"].update(result=["released"] * len(result(it))),
     ),
-    ("an error says whether", lambda r: r.refuse_a_deadline(lead_ms=-70_000)),
-    ("an error says whether", lambda r: r.refuse_a_deadline(is_repeat=True)),
+    ("an error says whether", lambda r: r.refuse_a_deadline(lead_ms=-70_000, id="forged")),
+    ("an error says whether", Record.refuse_a_deadline),
     ("an error says whether", refuse_what_was_paid_in_doubt),
+    ("an error says whether", lambda r: refuse_what_was_paid_in_doubt(r, "return_payment")),
     ("a request is paid only", accept_late),
     (
         "what was short of funds",
@@ -354,6 +361,6 @@ def missed_in(name: str, forgeries: list, allowed: Callable[[Record], None]) -> 
 
 if __name__ == "__main__":
     missed = missed_in("true-record.gz", FORGERIES, Record.lose_a_time)
-    missed += missed_in("true-scheme.gz", SCHEME_FORGERIES, Record.refuse_a_deadline)
+    missed += missed_in("true-scheme.gz", SCHEME_FORGERIES, refuse_new_orders)
     if missed:
         sys.exit(f"missed: {missed}")

@@ -255,9 +255,16 @@ class Judge:
         calls = [it for it in self.ops if it["method"] == op["method"] and it["vat"] == "core"]
         taken = [it for it in calls if order_of(it) == order_of(op) and not is_called_too_far(it)]
         earlier = [it for it in taken if it.get("t1", math.inf) < op["t0"]]
-        was_paid_unanswered = earlier == taken and self.legs(op["args"][0].get("id"))
+        was_paid_unanswered = earlier == taken and self.is_paid(op["args"][0])
         is_repeat = was_paid_unanswered or any(map(result, earlier))
         return op["args"][0]["deadline"] > op["wall"] + lead_ms + HOUR_MS and not is_repeat
+
+    def is_paid(self, terms: dict) -> bool:
+        """Of a payment, or of a return's part."""
+        if "id" in terms:
+            return bool(self.legs(terms["id"]))
+        start, end = f"return~{terms['payment']}~", f"~{terms.get('part', 1)}"
+        return any(id.startswith(start) and id.endswith(end) for id in self.lines)
 
     def repeat(self, earlier: dict, op: dict) -> dict:
         """Judges two answers under one key, and returns the one with which any later must agree."""
