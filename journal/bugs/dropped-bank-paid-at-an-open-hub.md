@@ -6,3 +6,4 @@
 - **Not chosen:** Having the second hub's `apply` ask the others. It would miss the bank whenever it applied before they did.
 - **Test:** `once_any_hub_has_expelled_a_bank_it_pays_only_where_an_operator_has_admitted_it`, over seeded enlistments, admissions, expulsions, cuts and restores.
 - **Cost:** With `admit_members`, `expel` and an `apply` that drops a bank fail while another hub is away, though they take effect at their own. A hub of 3ff6ef27 is not told.
+- **Left (A6):** An independent test of this fix found that 3ff6ef27 logged an enlistment just as it did an operator's `admit`, so those banks count as the operator's. To count them all as enlisted would let one hub's `expel` undo another operator's choice.
