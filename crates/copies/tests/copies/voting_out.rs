@@ -575,10 +575,8 @@ fn a_token_that_a_copy_has_left_on_another_machine_loses_nothing_that_three_vote
 
 #[test]
 fn a_token_lasts_for_ten_seconds_and_a_restart_of_a_voter_keeps_the_third_out_for_fifteen() {
-    let mut world = World::with_seed(1);
-    let (leader, [partner, third]) = (world.leader(), world.followers());
-    world.power_off(third);
-    world.run_ms(62_000);
+    let (mut world, [leader, partner, third]) = with_one_voted_out(1);
+    world.absent_ticks = 1200;
     for (away_ms, waiting_for) in [(8000, vec![]), (10_000, vec![third])] {
         world.confirm_more();
         world.power_off(partner);
