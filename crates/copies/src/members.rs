@@ -32,7 +32,8 @@ pub(crate) enum Tokens {
     #[default]
     None,
     Allowed,
-    Lapsing,
+    /// From this entry on.
+    Lapsing(Position),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

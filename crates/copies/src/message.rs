@@ -66,6 +66,7 @@ impl Envelope {
                 aside,
                 (report.is_calm, report.expects_pulses, report.holds_trial, report.stall_beats),
                 report.clocks,
+                report.lapse,
             )),
             Body::Raft(message) => encode(&(self, message.proof, end, aside)),
             Body::Piece(Piece { content: Content::End { digest, .. }, .. }) => {
@@ -105,7 +106,7 @@ impl Envelope {
         (envelope.may_wait, envelope.hearsay) = take(&mut rest);
         if let Body::Report(report) = &mut envelope.body {
             (report.is_calm, report.expects_pulses, report.holds_trial, report.stall_beats) = take(&mut rest);
-            report.clocks = take(&mut rest);
+            (report.clocks, report.lapse) = (take(&mut rest), take(&mut rest));
         }
         Some(envelope)
     }
@@ -273,6 +274,9 @@ pub(crate) struct Report {
     /// Its machine's, and the age of that reading.
     #[serde(skip)]
     pub clocks: Option<(Clocks, Age)>,
+    /// An entry that [ends tokens](crate::members::Tokens::Lapsing), and the least time since it was committed.
+    #[serde(skip)]
+    pub lapse: Option<(Position, u64)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

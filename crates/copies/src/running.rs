@@ -167,6 +167,7 @@ pub(crate) struct Running {
     /// An entry whose commit is being timed for that, and when it was proposed.
     timed: Option<(u64, u64)>,
     freshness: Freshness,
+    lapse: Option<stop_tokens::Lapse>,
 }
 
 /// One of Raft's batches, which waits for a sync.
@@ -273,6 +274,7 @@ impl Running {
             throttle: Throttle::default(),
             timed: None,
             freshness,
+            lapse: None,
         };
         if running.has_joined() {
             running.stand_soon(context);

@@ -49,6 +49,7 @@ fn report(trouble: Trouble) -> Body {
         stored_format: 0,
         is_calm: false,
         clocks: None,
+        lapse: None,
         expects_pulses: false,
         holds_trial: false,
         stall_beats: 0,

@@ -209,6 +209,7 @@ impl Running {
             self.store().keep_log_from(report.keep_from);
         }
         self.hear_clocks(context, from, &report);
+        self.note_lapse(context, report.lapse);
         if lineage == self.lineage {
             self.date_by(context, &report);
             self.screen_report(&report);

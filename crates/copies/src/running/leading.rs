@@ -429,6 +429,7 @@ impl Running {
         let ready = |copy| self.is_within(LAG_TICKS, context, copy);
         let change = current.next(config.this, &config.wanted, reachable, ready);
         let change = change.and_then(|next| self.outlasting_tokens(context, next));
+        let change = change.or_else(|| self.allowing_tokens_again(context));
         let only_guard = || begins_guard.then(|| Members { repeat: false, ..current.clone() });
         let format = self.due_format(context);
         let only_format = || (format > self.history.format()).then(|| current.clone());

@@ -109,6 +109,7 @@ impl Running {
             is_calm: self.calm.told,
             expects_pulses: self.has_busy_leader(),
             clocks: super::freshness::own_clocks(context),
+            lapse: self.lapse(context),
             holds_trial: self.leads() && self.is_on_trial(),
             stall_beats: self.forbearance.of_self.longest_beats,
         };

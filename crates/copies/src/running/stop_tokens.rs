@@ -4,7 +4,9 @@
 //! The copy may have run elsewhere between. So a token soon lapses, and no third copy votes again while one may be good:
 //!
 //! 1. The two commit that they will leave no more.
-//! 2. The leader waits until it has known the other's present process for longer than a token lasts.
+//! 2. The leader waits for longer than a token lasts: from that commit, or from when it met the other's present process.
+
+use vatkeep_store::Position;
 
 use super::{Running, Stop};
 use crate::{
@@ -18,7 +20,30 @@ const WAITS: u64 = 4;
 /// A program that reads less would take the third copy back at once.
 const FORMAT: u32 = 5;
 
+/// The entry that ended tokens had been committed for at least `age_us` by `at_us`.
+#[derive(Clone, Copy)]
+pub(super) struct Lapse {
+    entry: Position,
+    age_us: u64,
+    at_us: u64,
+}
+
 impl Running {
+    /// That entry, while it is in force, and its least age.
+    pub(super) fn lapse(&self, context: &Context) -> Option<(Position, u64)> {
+        let lapse = self.lapse.filter(|it| self.history.current.tokens == Tokens::Lapsing(it.entry))?;
+        Some((lapse.entry, lapse.age_us + context.now_us.saturating_sub(lapse.at_us)))
+    }
+
+    /// At each report. The copies pass that age on, or a voter that kept restarting could keep the third out.
+    pub(super) fn note_lapse(&mut self, context: &Context, heard: Option<(Position, u64)>) {
+        if let Tokens::Lapsing(entry) = self.history.current.tokens {
+            let known = [self.lapse(context), heard].into_iter().flatten().filter(|it| it.0 == entry);
+            let age_us = known.map(|(_, age_us)| age_us).max().unwrap_or(0);
+            self.lapse = Some(Lapse { entry, age_us, at_us: context.now_us });
+        }
+    }
+
     pub(super) fn may_leave_token(&self, context: &Context) -> bool {
         self.history.tokens() == Tokens::Allowed
             && self.history.pairing() != Pairing::None
@@ -43,6 +68,14 @@ impl Running {
         }
     }
 
+    /// The change for a leader to propose, if the third came back and has long been silent again.
+    pub(super) fn allowing_tokens_again(&self, context: &Context) -> Option<Members> {
+        let current = &self.history.current;
+        let is_absent = current.learners.iter().any(|&copy| self.is_absent(context, copy));
+        (is_absent && matches!(current.tokens, Tokens::Lapsing(_)))
+            .then(|| self.allowing_tokens(current.clone()))
+    }
+
     /// What a leader may propose now on the way to `next`.
     pub(super) fn outlasting_tokens(&self, context: &Context, next: Members) -> Option<Members> {
         let current = &self.history.current;
@@ -51,13 +84,15 @@ impl Running {
             let met_at_tick = self.links.get(copy).and_then(|link| link.met_at_tick);
             *copy == context.config.this || met_at_tick.is_some_and(|tick| context.tick > tick + wait_ticks)
         };
+        let has_lapsed =
+            self.lapse(context).is_some_and(|(_, age_us)| age_us > wait_ticks * context.config.tick_us);
+        let entry = Position { index: self.node.raft.raft_log.last_index() + 1, term: self.node.raft.term };
         match current.tokens {
             _ if next.voters == current.voters => Some(next),
             Tokens::None => Some(next),
-            Tokens::Allowed => Some(Members { tokens: Tokens::Lapsing, ..current.clone() }),
-            Tokens::Lapsing => {
-                current.voters.iter().all(is_old).then_some(Members { tokens: Tokens::None, ..next })
-            }
+            Tokens::Allowed => Some(Members { tokens: Tokens::Lapsing(entry), ..current.clone() }),
+            Tokens::Lapsing(_) => (has_lapsed || current.voters.iter().all(is_old))
+                .then_some(Members { tokens: Tokens::None, ..next }),
         }
     }
 }

@@ -7,7 +7,7 @@ use super::Running;
 use crate::{core::Context, measures::LAG_TICKS, members::Members};
 
 impl Running {
-    fn is_absent(&self, context: &Context, copy: u64) -> bool {
+    pub(super) fn is_absent(&self, context: &Context, copy: u64) -> bool {
         let ticks = context.config.absent_ticks;
         let is_heard = self.links.get(&copy).is_some_and(|link| link.heard_within(ticks, context.tick));
         copy != context.config.this && context.tick - self.opened_at_tick > ticks && !is_heard

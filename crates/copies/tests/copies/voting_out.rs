@@ -591,3 +591,40 @@ fn a_token_lasts_for_ten_seconds_and_a_restart_of_a_voter_keeps_the_third_out_fo
     let ms = world.run_until("it voted", |world| world.voters(leader).len() == 3);
     assert!((13_000..15_000).contains(&ms), "{ms} ms");
 }
+
+#[test]
+fn however_often_the_two_restart_the_third_votes_again_once_their_tokens_have_lapsed() {
+    each_seed(24, |seed| {
+        let mut world = hasty(seed, 200);
+        let (leader, [partner, third]) = (world.leader(), world.followers());
+        world.power_off(third);
+        await_voters(&mut world, 2);
+        world.run_ms(300);
+        for round in 0..5 {
+            let restarted = [leader, partner][[0, 1, round % 2][seed as usize % 3]];
+            if world.rng.bool() {
+                world.stop(restarted)
+            } else {
+                world.power_off(restarted)
+            }
+            [restarted].into_iter().chain((round == 0).then_some(third)).for_each(|copy| world.start(copy));
+            world.confirm_more();
+            world.run_ms(1000);
+        }
+        assert_eq!(world.voters(witness(&world)), [1, 2, 3]);
+    });
+}
+
+#[test]
+fn the_two_leave_tokens_again_once_a_third_that_was_briefly_back_has_long_been_silent() {
+    let (mut world, [leader, partner, third]) = with_one_voted_out(1);
+    world.absent_ticks = 200;
+    [leader, partner].into_iter().for_each(|copy| world.stop(copy));
+    (1..=3).for_each(|copy| world.start(copy));
+    world.run_ms(1500);
+    world.power_off(third);
+    world.run_ms(11_000);
+    [leader, partner].into_iter().for_each(|copy| world.stop(copy));
+    [leader, partner].into_iter().for_each(|copy| world.start(copy));
+    assert!(world.confirm_more() < 1000);
+}
