@@ -69,12 +69,18 @@ impl Worker {
             details: Some(details),
             ..Return::default()
         };
-        let mut answered = None;
+        let (mut answered, mut ended) = (None, None::<String>);
         for _ in 0..=MOST_RACES {
-            let CoreReturns { parts, restored, .. } = match self.parts_of(&first.id, &payer).await {
+            let CoreReturns { mut parts, restored, .. } = match self.parts_of(&first.id, &payer).await {
                 Err(refusal) if answered.is_some() => return Err(refusal.in_doubt()),
                 parts => parts?,
             };
+            // The bank finds the parts by the first payment's line, which it may have pruned meanwhile.
+            if let Some(id) = ended.as_ref().filter(|id| parts.iter().all(|it| it.id != **id)) {
+                let found = self.core.look_up(id).await.map_err(|it| Refusal::from(it).in_doubt())?;
+                let is_own = |it: &CorePayment| it.direction == Direction::Out && it.account == self.account;
+                parts.extend(found.into_iter().filter(is_own));
+            }
             if let Some(reply) = self.report_part(&parts, transfer)? {
                 return Ok(reply);
             }
@@ -92,7 +98,7 @@ impl Worker {
             }
             (terms.part, terms.deadline) = (Some(next), Some(self.deadline()));
             match self.core.return_payment(&terms).await {
-                Ok(_) => answered = Some(next),
+                Ok(part) => (answered, ended) = (Some(next), Some(part.id)),
                 Err(error) => match bank_code(&error).as_deref() {
                     Some("id_used" | "paid_before" | "refunded_before") => answered = Some(next),
                     // Each had ended, so the bank was restored meanwhile, and an earlier try of this call may be under way.

@@ -421,6 +421,22 @@ async fn a_repeated_return_pays_back_no_other_banks_payment_whatever_is_pruned()
 }
 
 #[tokio::test]
+async fn a_return_is_told_its_end_though_its_payments_line_is_pruned_while_it_is_on_offer() {
+    let mut shop = Workshop::new();
+    let (_network, [north, mut south, _]) = banks(&mut shop).await;
+    south.restart_with(&shop, &["--deadline", "3000"]).await;
+    assert_eq!(tokio::join!(north.post(PAYMENT), south.accept()).0, "200 ACSC");
+    south.next("committed").await;
+    let accept = async {
+        let path = format!("/messages?key={}", between(&north.next("offered").await, "key=\"", "\""));
+        let now = jiff::Timestamp::now().as_millisecond();
+        while south.at.call(format_args!("bank prune {now}")).await != true {}
+        assert_eq!(gist(&north.ask(&path, Some(VERDICT), SECRET).await), "200 ACSP");
+    };
+    assert_eq!(tokio::join!(south.post(RETURN), accept).0, "200 ACSC");
+}
+
+#[tokio::test]
 async fn a_cores_own_code_comes_as_it_was_given_and_no_restore_makes_its_offer_pending_again() {
     let mut shop = Workshop::new();
     let (_network, [mut north, south, _]) = banks(&mut shop).await;
