@@ -42,6 +42,16 @@ All but the last two are rows of the [changelog](../CHANGELOG.md).
 | `7071418c` | Also bursts of payments | 33,160 | 57 | One. Five repeats with another reference were called committed, each by a bank that still ran 0.7, which has that bug. The load now sends those only after the upgrade. |
 | `c5aa49a9`, with spaced lots | The same | 36,787 | 67 | None |
 
+With `rollbacks`, one machine of each kernel also goes back to its earlier program and store, in the middle and after the end: 12 in a run, with both kinds of burst.
+
+| From | To | Requests | Broken claims |
+|---|---|---|---|
+| 0.7.0 | `64764a90` | 84,073 | None |
+| 3ff6ef27 | `64764a90`, with the copies of `137da097` | 60,417 | None |
+| 0.7.0 | `3c26dd30` | 66,360 | None |
+
+Case core/01 waits for three sound copies after its rollback, which is the bug that it shows. With that wait allowed to end after 10 s, it is right, so is its control, and it still shows 26 crashes on 3ff6ef27.
+
 `vatkeep-witness upgrade` held in all seven parts on that last program, with one copy and three. In one run with no load, two upgraded hubs were then linked: repeats paid nothing, and both windows were right. No webhook worker was taken through an upgrade from 0.7.
 
 The guards for 0.6 stay. It offers the same protocol name and preface as 0.7, so no handshake can refuse it.

@@ -615,16 +615,26 @@ fn however_often_the_two_restart_the_third_votes_again_once_their_tokens_have_la
     });
 }
 
-#[test]
-fn the_two_leave_tokens_again_once_a_third_that_was_briefly_back_has_long_been_silent() {
+fn restart_the_two_after_a_brief_return_of_the_third(silent_ms: u64) {
     let (mut world, [leader, partner, third]) = with_one_voted_out(1);
     world.absent_ticks = 200;
     [leader, partner].into_iter().for_each(|copy| world.stop(copy));
     (1..=3).for_each(|copy| world.start(copy));
     world.run_ms(1500);
     world.power_off(third);
-    world.run_ms(11_000);
+    world.run_ms(silent_ms);
     [leader, partner].into_iter().for_each(|copy| world.stop(copy));
     [leader, partner].into_iter().for_each(|copy| world.start(copy));
     assert!(world.confirm_more() < 1000);
+}
+
+#[test]
+fn the_two_leave_tokens_again_once_a_third_that_was_briefly_back_has_long_been_silent() {
+    restart_the_two_after_a_brief_return_of_the_third(11_000);
+}
+
+#[test]
+#[should_panic(expected = "never saw that more was confirmed")]
+fn known_issue_two_clean_stops_soon_after_a_brief_return_of_the_third_wait_for_it() {
+    restart_the_two_after_a_brief_return_of_the_third(5000);
 }
