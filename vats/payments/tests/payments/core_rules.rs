@@ -253,6 +253,22 @@ fn a_restored_bank_gives_a_whole_commit_only_with_its_details_and_at_its_lines_t
 }
 
 #[test]
+fn a_restored_bank_gets_its_details_once_it_has_followed_the_other_to_a_new_hub() {
+    let world = World::new();
+    let mut cores = Cores::new(&world);
+    let Scheme { banks, ledgers, centre, directory, .. } = cores.scheme;
+    let spare = Centre::new(&world, directory, ledgers, banks).kernel.address_of("hub");
+    banks.iter().for_each(|it| it.join(centre.kernel.address_of("hub")).wait().unwrap());
+    let backups = cores.scheme.back_up(SOUTH);
+    assert_eq!((cores.pay(&cores.order("p", "Bo", 100)), cores.check()), ("committed".into(), 100));
+    banks[0].join(&spare).wait().unwrap();
+    cores.scheme.restore(&backups);
+    banks[1].join(&spare).wait().unwrap();
+    world.advance(A_WHILE);
+    assert_eq!(cores.look_up(1, "p"), [(State::Committed, Some(details("Bo")))]);
+}
+
+#[test]
 fn a_made_up_deadline_is_not_shown_and_is_pruned() {
     let world = World::new();
     let mut cores = Cores::new(&world);

@@ -243,7 +243,8 @@ pub(super) async fn fetch(this: Ref<Clearing>, bank: &str, names: &[Name]) -> Re
             names.chunks(names.len().div_ceil(2)).for_each(|half| _ = this.fetch(bank, half.to_vec()));
             return Ok(());
         }
-        Err(error) if is_lasting(&error) => Vec::new(),
+        // A hub that only one of the two banks has joined says nothing of what the other has.
+        Err(error) if is_lasting(&error) && !has_code(&error, &["not_allowed"]) => Vec::new(),
         Err(error) => return Err(error),
     };
     this.update(|it| {
