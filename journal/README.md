@@ -179,8 +179,10 @@ Each page records one decision: the problem, the options with their numbers, and
 - [figures-0.5.0](figures-0.5.0.md): 0.4.0 and 0.5.0.
 - [figures-0.6.0](figures-0.6.0.md): 0.6.0, beside earlier versions.
 - [figures-before-0.8.0](figures-before-0.8.0.md): the figures and plots of 0.6.0, and of the first batches.
+- [figures-toward-0.8.0](figures-toward-0.8.0.md): Commits between 0.7.0 and 0.8.0.
 - [costs-0.7.0](costs-0.7.0.md): What the fixes of 0.7.0 cost.
 - [costs-of-the-fixes-after-0.7.0](costs-of-the-fixes-after-0.7.0.md): What the fixes after it cost.
+- [costs-0.8.0](costs-0.8.0.md): What the fixes after 3ff6ef27 cost, and what the fault workloads showed.
 - [batches-measured](batches-measured.md): What batches gained.
 - [pay-measured](pay-measured.md): Payments by name.
 - [many-machines](many-machines.md): 600 kernels at the peak, on many machines.

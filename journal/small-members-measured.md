@@ -22,9 +22,9 @@ A star (\*) marks a run from which the host took 9 s of CPU or more. The idle co
 | With three copies | 43, 44, 51 | 50, 46, 51 | |
 | `bench pay` | 35, 31, 36 | 35, 36, 34 | No slower |
 
-3631eb08, without that echo, then ran the same way. [Performance](../docs/performance.md#moderate-load) has its `main.toml`. `bench settle` gave 73, 69 and 61 against 65, 62 and 70, and `bench pay` 33, 36 and 26\* against 32, 32 and 33.
+3631eb08, without that echo, then ran the same way. [Another page](figures-toward-0.8.0.md#moderate-load) has its `main.toml`. `bench settle` gave 73, 69 and 61 against 65, 62 and 70, and `bench pay` 33, 36 and 26\* against 32, 32 and 33.
 
-Three workloads ran once each, on 87fdb90c. [Performance](../docs/performance.md#workloads) has them.
+Three workloads ran once each, on 87fdb90c. [The same page](figures-toward-0.8.0.md#workloads) has them.
 
 ## What it cost
 
