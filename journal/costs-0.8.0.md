@@ -41,3 +41,5 @@ Nineteen also ran on a machine with a load average of 100 to 200 on 32 cores, wh
 | `faults-by-name`, once | "An operation never got an outcome", for 92 payments whose error was `unavailable` | The drain ran out of time, which stops the clients. The run was void, with a p99 of 71 s. Its history was not kept, so it is not shown that they would have ended. |
 
 `faults` could not finish its set-up there, in two tries.
+
+`stalls-in-turn` moved a lead four times on the idle machine, against its limit of three. That looked like a regression, but side by side on the crowded one, 64764a90 made 2, 5 and 6 moves, and a build with the later changes to elections 8, 2 and 2.
