@@ -49,6 +49,9 @@ With `rollbacks`, one machine of each kernel also goes back to its earlier progr
 | 0.7.0 | `64764a90` | 84,073 | None |
 | 3ff6ef27 | `64764a90`, with the copies of `137da097` | 60,417 | None |
 | 0.7.0 | `3c26dd30` | 66,360 | None |
+| 0.7.0 | The same, amid 109 `plain` faults | 46,873 | None. A first try, on a machine at a load of 200, did not end within the rig's 900 s. |
+| 0.7.0 | `9de7b32c` | 72,567 | None |
+| 3ff6ef27 | `9de7b32c` | 71,752 | None |
 
 Case core/01 waits for three sound copies after its rollback, which is the bug that it shows. With that wait allowed to end after 10 s, it is right, so is its control, and it still shows 26 crashes on 3ff6ef27.
 
