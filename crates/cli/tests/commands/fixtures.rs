@@ -363,7 +363,11 @@ async fn a_stored_backup_restores_a_kernel_that_lost_every_copy() {
         world.at(1).ok("restore k1.backup").await;
         world.at(1).ok("backup again.backup --yes").await;
         world.at(1).ok("incarnation new --yes").await;
-        let format = if is_before(&archive, BETWEEN) { 3 } else { 4 };
+        let format = match (is_before(&archive, BETWEEN), is_before(&archive, "0.8")) {
+            (true, _) => 3,
+            (_, true) => 4,
+            _ => 5,
+        };
         assert_eq!(format_of(&world.network, 1.into()), format, "the copies of that release are shut out");
         world.network.start_all().await.unwrap();
         let leader = world.at(world.network.ready(1).await.unwrap());
