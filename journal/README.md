@@ -228,3 +228,4 @@ Each page records one decision: the problem, the options with their numbers, and
 - [last-checks-0.7.0](last-checks-0.7.0.md): The last checks of 0.7.0.
 - [cases-0.8.0](cases-0.8.0.md): The outside cases, and upgrades from 0.7.0, for 0.8.0.
 - [promises-0.8.0](promises-0.8.0.md): Each promise of 0.8.0, checked on real processes by someone who wrote none of it.
+- [seeds-0.8.0](seeds-0.8.0.md): Fresh seeds and planted bugs, for 0.8.0.
