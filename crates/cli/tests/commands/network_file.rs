@@ -169,9 +169,17 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
         }
     };
     first.until("status", "3 of 3 are sound").await;
+    let applied = futures::future::join_all(copies.iter().map(|copy| copy.run("apply network.toml"))).await;
+    // A leader that other tests keep from a core is rightly replaced, which leaves a deployment in doubt.
+    let (interrupted, ended): (Vec<_>, Vec<_>) =
+        applied.iter().partition(|ran| ran.code == Some(3) && ran.out.contains("Interrupted (in doubt)"));
+    assert!(ended.iter().all(|ran| ran.code == Some(0)), "{applied:#?}");
+    let deployed = ended.iter().filter(|ran| ran.out.contains("Deployed ledger")).count();
+    assert!(deployed == 1 || deployed == 0 && !interrupted.is_empty(), "{applied:#?}");
+    if !interrupted.is_empty() {
+        first.ok("apply network.toml").await;
+    }
     let old = leader(&copies).await;
-    let applied = futures::future::join_all(copies.iter().map(|copy| copy.ok("apply network.toml"))).await;
-    assert_eq!(applied.iter().filter(|said| said.contains("Deployed ledger")).count(), 1, "{applied:?}");
     copies[old].ok("call ledger open_accounts 1 1 500").await;
 
     let (file, roster) = (

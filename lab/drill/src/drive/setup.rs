@@ -30,6 +30,8 @@ use crate::{
     workload::{Kind, REFS_IN_A_BATCH},
 };
 
+/// A recovery that takes longer than this, after its last `connect`, excuses no more refusals.
+const REOPENING: Duration = Duration::from_secs(2);
 const CALLS_AT_ONCE: usize = 4;
 /// Most copies on a machine follow, and are asked in vain for as long as a step takes elsewhere. So the pause doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
@@ -253,6 +255,13 @@ async fn link(
     Ok(roster)
 }
 
+/// Whether a ledger there is closed, or an escrow waits for one.
+async fn is_recovering(site: &Site, kernel: usize) -> bool {
+    site.network.status(kernel).await.is_ok_and(|status| {
+        status.alarms.iter().any(|alarm| ["closed_ledger", "leg_in_doubt"].contains(&alarm.name.as_str()))
+    })
+}
+
 /// After `wiped` has been started empty: sets it up again if it runs here, and links this machine's kernels to it.
 pub async fn again(site: &Site, wiped: usize) -> Result<()> {
     site.kernels[wiped].generation.fetch_add(1, Relaxed);
@@ -284,7 +293,16 @@ pub async fn again(site: &Site, wiped: usize) -> Result<()> {
         })
     };
     let peers = site.workload.peers[wiped].keys().copied().filter(|peer| site.is_home(*peer));
-    tokio::try_join!(itself, try_join_all(peers.map(relink)))?;
+    tokio::try_join!(itself, try_join_all(peers.clone().map(relink)))?;
+    // A `connect` waits for its own escrow's book alone. The ledger opens after the last, and its escrows hear that later still.
+    let reopened = async {
+        for kernel in [wiped].into_iter().filter(|it| site.is_home(*it)).chain(peers) {
+            while is_recovering(site, kernel).await {
+                sleep(FIRST_PAUSE).await;
+            }
+        }
+    };
+    _ = timeout(REOPENING, reopened).await;
     site.record(Event::Relinked { t: site.clock.now(), kernel: wiped });
     site.board.save().await
 }
