@@ -197,6 +197,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 - [judges-after-3ff6ef27](judges-after-3ff6ef27.md): Which judges came to accept more, and what independent readings made of each.
 - [reading-for-0.8.0](reading-for-0.8.0.md): An independent reading of the last changed tests, excuses and promises.
+- [record-of-0.8.0](record-of-0.8.0.md): The last independent check of clients' records against the promises.
 - [simulator](simulator.md): The shipped code runs on a seeded clock, network and disk, under an oracle.
 - [drill](drill.md): Real processes are judged only by what a user could see.
 - [reading-books-at-rest](reading-books-at-rest.md): After a drain is abandoned, the drill stops its clients before it reads the books.
