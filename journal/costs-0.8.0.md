@@ -1,13 +1,36 @@
 # What the fixes after 3ff6ef27 cost
 
-**No cost shows above the noise.** The hosts were noisy, so a cost of a tenth could hide in these runs.
+**With one copy, `main.toml` takes about a tenth more CPU, and a third less memory.** The CPU was higher in five pairs of six, and [first rose](small-members-measured.md#what-it-cost) with the work on small members.
+No other cost shows above the noise, in which a tenth could hide. These runs cannot say what each fix costs by itself.
 
 ## Method
 
 3ff6ef27 and the later commit ran in turn, three times, the older first and with no warm-up, each with its own `vatkeep-lab`. [Performance](../docs/performance.md) has the commands and the machines.
 Each cell has the runs in order. *Stolen* is the CPU time that the host took during a run, from `/proc/stat`. No invariant broke, and every answer was right.
 
+## The release
+
+| | 3ff6ef27 | 42718fa4 |
+|---|---|---|
+| `main.toml`: p99, ms | 33, 35, 52 | 33, 38, 38 |
+| Its `kernel_cpu_s` | 177, 168, 195 | **193, 201, 214** |
+| Its `max_rss_mib` | 226, 213, 214 | 141, 147, 144 |
+| Stolen, s | 0, 1, 24 | 5, 6, 7 |
+| With three copies: p99 | 40, 40, 43 | 82, 36, 40 |
+| Their `kernel_cpu_s` | 265, 293, 272 | 268, 278, 278 |
+| Stolen, s | 1, 16, 1 | 77, 5, 5 |
+| `bench settle`, thousands a second | 69, 55, 65 | 52, 69, 59 |
+| Its CPU for each, µs | 48, 56, 45 | 56, 44, 53 |
+| Its `lone_p50_ms` | 4.8, 5.3, 4.1 | 5.8, 4.6, 6.0 |
+| `bench pay`, thousands a second | 35, 28, 27 | 27, 28, 33 |
+| Its CPU for each, µs | 87, 108, 114 | 109, 110, 96 |
+| Its `lone_p50_ms` | 9.1, 11.0, 8.8 | 10.0, 12.3, 9.3 |
+
+No run was void or refused anything, and no `bench` run lost a second to the host. A lone payment was slower in all three pairs here, but in only one of those below.
+
 ## 64764a90
+
+This lacks the last fixes before the release.
 
 | | 3ff6ef27 | 64764a90 |
 |---|---|---|
@@ -29,7 +52,7 @@ Two runs were void, and only they refused anything: 64764a90's third with one co
 
 ## Fault workloads
 
-Each of the 39 one-machine workloads ran on an idle machine, at 64764a90 or later, and none broke an invariant. [Performance](../docs/performance.md#workloads) has the limits that they missed.
+Each of the 39 one-machine workloads ran on an idle machine, at 64764a90 or later, and none broke an invariant. Only `main`, `national-peak`, `lost-carrier`, `lost-disks` and `faults-by-name` ran again on 42718fa4. [Performance](../docs/performance.md#workloads) has the limits that they missed.
 
 Nineteen also ran on a machine with a load average of 100 to 200 on 32 cores, where most missed their limits by seconds. `lost-disks` then ran about thirty more times there, with its kernels held to four cores or fewer. No judge was changed.
 
