@@ -129,6 +129,11 @@ pub enum Event {
         t: Micros,
         kernel: usize,
     },
+    /// After `Relinked`, a wiped kernel's ledgers have opened and this machine's escrows know it, or their time for that is up.
+    Reopened {
+        t: Micros,
+        kernel: usize,
+    },
     /// A process ended by itself, or the drill could not do its own part.
     Trouble {
         t: Micros,

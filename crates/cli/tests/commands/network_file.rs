@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{At, Workshop};
+use crate::harness::{At, Ran, Workshop};
 use crate::operators::pay;
 
 pub async fn entry(at: &At, rest: &str) -> String {
@@ -169,16 +169,18 @@ async fn a_kernel_on_three_machines_gets_three_copies_and_survives_its_leader() 
         }
     };
     first.until("status", "3 of 3 are sound").await;
-    let applied = futures::future::join_all(copies.iter().map(|copy| copy.run("apply network.toml"))).await;
-    // A leader that other tests keep from a core is rightly replaced, which leaves a deployment in doubt.
-    let (interrupted, ended): (Vec<_>, Vec<_>) =
-        applied.iter().partition(|ran| ran.code == Some(3) && ran.out.contains("Interrupted (in doubt)"));
-    assert!(ended.iter().all(|ran| ran.code == Some(0)), "{applied:#?}");
-    let deployed = ended.iter().filter(|ran| ran.out.contains("Deployed ledger")).count();
-    assert!(deployed == 1 || deployed == 0 && !interrupted.is_empty(), "{applied:#?}");
-    if !interrupted.is_empty() {
-        first.ok("apply network.toml").await;
+    let mut applied =
+        futures::future::join_all(copies.iter().map(|copy| copy.run("apply network.toml"))).await;
+    // A leader that other tests keep from a core is rightly doubted, which leaves a deployment in doubt.
+    let is_in_doubt = |ran: &Ran| ran.code == Some(3) && ran.out.contains("Interrupted (in doubt)");
+    let was_interrupted = applied.iter().any(is_in_doubt);
+    assert!(applied.iter().all(|ran| ran.code == Some(0) || is_in_doubt(ran)), "{applied:#?}");
+    if was_interrupted {
+        applied.push(first.run("apply network.toml").await);
+        assert_eq!(applied[3].code, Some(0), "{applied:#?}");
     }
+    let deployed = applied.iter().filter(|ran| ran.out.contains("Deployed ledger")).count();
+    assert!(deployed == 1 || deployed == 0 && was_interrupted, "{applied:#?}");
     let old = leader(&copies).await;
     copies[old].ok("call ledger open_accounts 1 1 500").await;
 

@@ -96,6 +96,8 @@ pub struct Faults {
     lost: BTreeMap<usize, Loss>,
     /// When a kernel may have served from a disk that was rolled back.
     unfenced: Vec<(usize, Range<Micros>)>,
+    /// Until when a wiped kernel's ledgers may have been closed.
+    closed: Vec<(usize, Micros)>,
     pub recovery: Micros,
     state_loss: bool,
     has_copies: bool,
@@ -115,6 +117,7 @@ impl Faults {
             windows: Vec::new(),
             lost: BTreeMap::new(),
             unfenced: Vec::new(),
+            closed: Vec::new(),
             recovery,
             state_loss,
             has_copies,
@@ -151,6 +154,7 @@ impl Faults {
                 Event::Resumed { machine, t, since, kernels } => {
                     faults.outage(kernels.iter().copied(), *since, *t, true, Some(*machine))
                 }
+                Event::Reopened { t, kernel } => faults.closed.push((*kernel, *t)),
                 _ => {}
             }
         }
@@ -206,6 +210,15 @@ impl Faults {
                 && track.ended() >= Some(own.began)
                 && (own.intact_until..NEVER).contains(&its.whole_from)
         })
+    }
+
+    /// Whether one of its legs is at a kernel that was wiped before it ended, and had not reopened when it began.
+    pub fn met_closed_ledger(&self, track: &Track) -> bool {
+        self.state_loss
+            && self.closed.iter().any(|(kernel, until)| {
+                let was_wiped = self.lost.get(kernel).is_some_and(|loss| track.ended() >= Some(loss.began));
+                was_wiped && track.op.at <= *until && track.op.legs.iter().any(|leg| leg.kernel == *kernel)
+            })
     }
 
     /// Whether `peer` was wiped before the operation ended, and linked again only after it began.

@@ -111,7 +111,8 @@ fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<
 fn error_flaw(run: &Run, track: &Track, error: &str) -> Option<(u8, &'static str)> {
     let may_be_late = error.contains("could not measure an outage")
         && run.faults.may_have_hidden_deadline(track, deadline(run, &track.op));
-    if is_backpressure(error) || may_be_late {
+    let was_closed = error.contains("ledger_unavailable: ") && run.faults.met_closed_ledger(track);
+    if is_backpressure(error) || may_be_late || was_closed {
         None
     } else if !run.faults.excuses_any(track) {
         Some((4, "an operation failed with no disk lost"))

@@ -294,6 +294,8 @@ pub async fn again(site: &Site, wiped: usize) -> Result<()> {
     };
     let peers = site.workload.peers[wiped].keys().copied().filter(|peer| site.is_home(*peer));
     tokio::try_join!(itself, try_join_all(peers.clone().map(relink)))?;
+    site.record(Event::Relinked { t: site.clock.now(), kernel: wiped });
+    site.board.save().await?;
     // A `connect` waits for its own escrow's book alone. The ledger opens after the last, and its escrows hear that later still.
     let reopened = async {
         for kernel in [wiped].into_iter().filter(|it| site.is_home(*it)).chain(peers) {
@@ -303,8 +305,8 @@ pub async fn again(site: &Site, wiped: usize) -> Result<()> {
         }
     };
     _ = timeout(REOPENING, reopened).await;
-    site.record(Event::Relinked { t: site.clock.now(), kernel: wiped });
-    site.board.save().await
+    site.record(Event::Reopened { t: site.clock.now(), kernel: wiped });
+    Ok(())
 }
 
 /// After `restored` has begun an incarnation on its old store. It keeps its URLs, but a wiped peer that has still to
