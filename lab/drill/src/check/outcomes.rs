@@ -17,7 +17,8 @@ pub const OVERDUE: Micros = 30_000_000;
 pub const CLOCK_SLACK: Micros = 100_000;
 const NO_FUNDS: &str = "insufficient funds";
 /// What the kernel and the examples say of lost state.
-const LOSS_REPORTS: [&str; 3] = ["PeerRestarted", "ledger_unavailable: ", "was restored"];
+const LOSS_REPORTS: [&str; 4] =
+    ["PeerRestarted", "ledger_unavailable: ", "was restored", "a restore has lost"];
 const NOT_CONNECTED: &str = "is no mandate or ledger that the escrow has connected";
 
 pub fn check(run: &Run, findings: &mut Findings) {
