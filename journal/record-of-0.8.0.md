@@ -33,3 +33,15 @@ Two new faults each showed three times, and not in their controls. Neither moves
 
 - **release/02:** A restored bank gives up a payment's details, if its hub has expelled the bank that has them.
 - **release/03:** Among over 200 returns with like IDs, the repeat of a paid and pruned one is told `refunded`, which is the end of a later payer's return. The fix `16499c02` brought this.
+
+## Earlier cases
+
+These ran on the same programs, at a machine load of up to 180.
+
+| Cases | Right | The rest |
+|---|---|---|
+| The 92 that 3ff6ef27 failed | 90, five of them only when run again at a lower load | money/05 and core/01 each have a step that the fix has outdated |
+| Their controls | 92, five likewise | |
+| The 312 of 0.6 and 0.7 | 308 | Two need the program of 0.5, and two that compile the Rust client were left out |
+
+Fifteen of the 308 had an outdated step mended, which no one else has read. Six began on 0.7.0 for want of an earlier program, and may not reach their trigger.

@@ -1,7 +1,7 @@
 # Fresh seeds and planted bugs, for 0.8.0
 
 The aim was 20,000 fresh seeds with one copy and with three, and 2,000 with two and with four, on the release's code (`42718fa4`).
-**With three copies only 9,750 ran on it.** The copies changed until half an hour before the end, and the machine was crowded. No seed broke a promise of safety, and one settled late.
+All ran. No seed broke a promise of safety, and one settled late.
 
 ## On the release's code
 
@@ -12,6 +12,7 @@ Seeds from 5,000,000,000 form batches, and those from 6,000,000,000 also space t
 | 1 | `082fe164` | 20,000: 5,000 each from 5,870,000,000, 5,871,000,000, 6,870,000,000 and 6,871,000,000 | 1 |
 | 2 | `70dc7290` | 2,000: 1,000 each from 5,880,000,000 and 6,880,000,000 | 0 |
 | 3 | `70dc7290` | 9,750: 4,500 from 5,880,000,000, 4,000 from 6,880,000,000, 750 from 5,881,000,000 and 500 from 6,881,000,000 | 0 |
+| 3 | `42718fa4` | 10,250: 5,125 each from 5,890,000,000 and 6,890,000,000 | 0 |
 | 4 | `70dc7290` | 2,000: 1,000 each from 5,880,000,000 and 6,880,000,000 | 0 |
 
 No code that the simulator runs changed after `70dc7290`. After `082fe164` only the copies' did, which a kernel with one copy does not run.

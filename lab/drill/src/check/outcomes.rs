@@ -17,8 +17,7 @@ pub const OVERDUE: Micros = 30_000_000;
 pub const CLOCK_SLACK: Micros = 100_000;
 const NO_FUNDS: &str = "insufficient funds";
 /// What the kernel and the examples say of lost state.
-const LOSS_REPORTS: [&str; 4] =
-    ["PeerRestarted", "ledger_unavailable: ", "was restored", "a restore has lost"];
+const LOSS_REPORTS: [&str; 3] = ["PeerRestarted", "ledger_unavailable: ", "was restored"];
 const NOT_CONNECTED: &str = "is no mandate or ledger that the escrow has connected";
 
 pub fn check(run: &Run, findings: &mut Findings) {
@@ -105,7 +104,9 @@ fn refund_flaw(run: &Run, track: &Track, ended: Micros, reason: &str) -> Option<
         _ => false,
     };
     let fine = called_for || ended + CLOCK_SLACK >= deadline(run, op) || reason.contains(NO_FUNDS);
-    if fine { None } else { error_flaw(run, track, reason) }
+    let was_regained =
+        reason.contains("a restore has lost the reason") && run.faults.excuses(track, op.origin);
+    if fine || was_regained { None } else { error_flaw(run, track, reason) }
 }
 
 /// Only backpressure, lost state and an outage of its escrow that may have hidden its timeout may make an operation fail.
